@@ -12,7 +12,7 @@ import (
 type Replacement struct {
 	// Clear is emptied. It may be empty itself.
 	Clear Span
-	// Staged is nil, or the new records of a span inside Clear.
+	// Staged is nil, or the new records of a span inside Clear. An incremental one updates exactly Clear, instead of emptying it.
 	Staged      *Staged
 	PartitionID uint64
 	// Metadata replaces all metadata of the partition.
@@ -73,6 +73,9 @@ func (t *segmentTable) replaceSpan(writes *deltastore.Batch, cleared Span, stage
 }
 
 func (t *segmentTable) replaceSpanLocked(writes *deltastore.Batch, cleared Span, staged *Staged) error {
+	if staged != nil && staged.IsIncremental() {
+		return t.installIncrementLocked(writes, cleared, staged)
+	}
 	removed := t.findSegments(cleared)
 	if len(removed) == 0 {
 		return writes.Commit()

@@ -82,11 +82,14 @@ func (r *snapshotReceiver) receiveFrame(ctx context.Context, frameIndex uint64) 
 		return err
 	}
 	if frameIndex == 0 {
-		if err := r.begin(ctx, kind == frameUpdates); err != nil {
+		if err := r.begin(ctx, kind); err != nil {
 			return err
 		}
 	}
-	if kind == frameUpdates {
+	if (kind == frameIncrement) != r.staged.IsIncremental() {
+		return fmt.Errorf("frame %d of kind %d does not continue the snapshot", frameIndex, kind)
+	}
+	if kind == frameUpdates || kind == frameIncrement {
 		return r.applyUpdates(ctx, payload)
 	}
 	if r.remaining.Interval.Start != r.staged.getEnd() {
@@ -122,8 +125,8 @@ func (r *snapshotReceiver) receiveFrame(ctx context.Context, frameIndex uint64) 
 }
 
 // begin drops the rows of an unfinished segment if the sender resumes, and otherwise all that is staged.
-func (r *snapshotReceiver) begin(ctx context.Context, isResumed bool) error {
-	staged := r.staged
+func (r *snapshotReceiver) begin(ctx context.Context, firstKind frameKind) error {
+	staged, isResumed := r.staged, firstKind == frameUpdates
 	if _, hasPrefix := staged.GetPrefix(); hasPrefix && isResumed {
 		if rest := (position.Interval{Start: staged.getEnd(), End: position.End()}); !rest.IsEmpty() {
 			r.writes.DeleteRows(staged.generation, rest)
@@ -132,6 +135,9 @@ func (r *snapshotReceiver) begin(ctx context.Context, isResumed bool) error {
 		staged.clear()
 		staged.generation, staged.startTime = r.records.deltas.NewGeneration(), r.hooks.Now()
 		r.writes.MarkStaged(staged.generation, nil)
+	}
+	if firstKind == frameIncrement && staged.hasBase {
+		staged.startIncrement()
 	}
 	staged.isResumed, r.segment = isResumed, &segment{active: &delta{generation: staged.generation}}
 	return r.commitRows(ctx)

@@ -48,75 +48,107 @@ func addToDigest(digest uint64, row *block.Row) uint64 {
 	return xxh3.HashSeed(row.Key, digest+row.Version+uint64(row.ValueSize)<<40)
 }
 
-// sendUpdates sends the update frames of prefix.
-func (s *snapshotSender) sendUpdates(ctx context.Context, prefix StagedPrefix) error {
+// sendUpdates sends the update frames of kind for the records before end, of which the receiver has those before sinceVersion.
+func (s *snapshotSender) sendUpdates(ctx context.Context, kind frameKind, end position.Position, sinceVersion uint64) error {
 	var list []byte
 	var digest uint64
 	// A frame ends inside a slice, which must not block.
 	var finished bytes.Buffer
 	finishFrame := func(end position.Position) {
-		s.frame = append(appendBound(binary.LittleEndian.AppendUint64(s.frame, digest), end), list...)
-		finished.Write(s.sealFrame(frameUpdates))
+		encoded := list
+		if kind == frameIncrement {
+			encoded = compressList(list)
+		}
+		s.frame = append(appendBound(binary.LittleEndian.AppendUint64(s.frame, digest), end), encoded...)
+		finished.Write(s.sealFrame(kind))
 		list, digest = list[:0], 0
 	}
 	sendFinished := func() error {
 		_, err := finished.WriteTo(s.writer)
 		return err
 	}
-	c := s.view.openCursor(position.Interval{Start: s.view.span.Interval.Start, End: prefix.End})
-	addRow := c.visitRecords(func(row *block.Row) error {
-		list = page.AppendRow(append(list, 0), row.Hash, row.Key, row.Value, row.Version)
-		return nil
-	})
+	c := s.view.openCursor(position.Interval{Start: s.view.span.Interval.Start, End: end})
+	c.keepsEncoded = true
 	err := c.walk(ctx, walker{class: admission.ClassRepair, afterSlice: sendFinished, visit: func(row *block.Row) error {
+		if row.Version == 0 {
+			return nil
+		}
 		if len(list) >= updateFrameSize {
 			finishFrame(row.Position())
 		}
-		if row.Version == 0 || row.Version >= prefix.Origin.NextVersion {
-			return addRow(row)
+		isChanged := row.Version >= sinceVersion
+		if isChanged || kind == frameIncrement {
+			if err := c.loadValue(); err != nil {
+				return err
+			}
 		}
-		list, digest = binary.AppendUvarint(list, row.Version), addToDigest(digest, row)
+		if isChanged {
+			list = page.AppendRow(append(list, 0), row.Hash, row.Key, row.Value, row.Version)
+		} else {
+			list = binary.AppendUvarint(list, row.Version)
+		}
+		if kind == frameIncrement {
+			digest = addToContentDigest(digest, row)
+		} else if !isChanged {
+			digest = addToDigest(digest, row)
+		}
 		return nil
 	}})
 	if err != nil {
 		return err
 	}
-	finishFrame(prefix.End)
+	finishFrame(end)
 	return sendFinished()
 }
 
-// applyUpdates applies one update frame. If it is interrupted, the prefix can still be updated from its
-// origin: each later record is replaced or deleted, and a missing earlier one is detected.
+// applyUpdates applies one update frame.
 func (r *snapshotReceiver) applyUpdates(ctx context.Context, payload []byte) error {
 	end, list, err := parseBound(payload[min(digestSize, len(payload)):])
 	if err != nil {
 		return err
 	}
-	interval := position.Interval{Start: r.remaining.Interval.Start, End: end}
-	if err := checkPrefix(interval, position.Interval{Start: interval.Start, End: r.staged.getEnd()}); err != nil {
+	interval, limit, apply := position.Interval{Start: r.remaining.Interval.Start, End: end}, r.staged.getEnd(), r.updatePrefix
+	if r.staged.IsIncremental() {
+		limit, apply = r.remaining.Interval.End, r.applyIncrement
+	}
+	if err := checkPrefix(interval, position.Interval{Start: interval.Start, End: limit}); err != nil {
 		return err
 	}
+	r.remaining.Interval.Start = end
+	return apply(ctx, interval, list, binary.LittleEndian.Uint64(payload))
+}
+
+// updatePrefix applies the list of one frame. If it is interrupted, the prefix can still be updated from its
+// origin: each later record is replaced or deleted, and a missing earlier one is detected.
+func (r *snapshotReceiver) updatePrefix(ctx context.Context, interval position.Interval, list []byte, expectedDigest uint64) error {
 	view, err := r.staged.openView(r.records)
 	if err != nil {
 		return err
 	}
-	merger := updateMerger{list: list, write: func(row *block.Row) {
-		index, _ := findOverlap(r.staged.segments, position.Interval{Start: row.Position(), End: end})
-		r.addRow(r.staged.segments[index], row)
-	}, interval: interval}
+	merger, err := r.mergeList(ctx, view, interval, list, r.staged.segments)
+	if err == nil && (len(merger.list) > 0 || merger.digest != expectedDigest) {
+		return errPrefixDiffers
+	}
+	return err
+}
+
+// mergeList commits to the active deltas of targets the rows that turn interval of view into list. It closes view.
+func (r *snapshotReceiver) mergeList(ctx context.Context, view *View, interval position.Interval, list []byte, targets []*segment) (*updateMerger, error) {
+	merger := &updateMerger{list: list, interval: interval, write: func(row *block.Row) {
+		index, _ := findOverlap(targets, position.Interval{Start: row.Position(), End: interval.End})
+		r.addRow(targets[index], row)
+	}}
 	commitRows := func() error { return r.commitRowsAbove(ctx, sliceBytes) }
-	err = view.openCursor(interval).walk(ctx, walker{class: admission.ClassRepair, visit: merger.mergeStaged, afterSlice: commitRows})
+	c := view.openCursor(interval)
+	c.keepsEncoded = true
+	err := c.walk(ctx, walker{class: admission.ClassRepair, visit: merger.mergeStaged, afterSlice: commitRows})
 	if err == nil {
 		_, err = merger.writeRowsThrough(nil)
 	}
 	if err := errors.Join(err, view.Close()); err != nil {
-		return err
+		return nil, err
 	}
-	if len(merger.list) > 0 || merger.digest != binary.LittleEndian.Uint64(payload) {
-		return errPrefixDiffers
-	}
-	r.remaining.Interval.Start = end
-	return r.commitRows(ctx)
+	return merger, r.commitRows(ctx)
 }
 
 // updateMerger merges the staged records of interval with the list of an update frame.

@@ -21,7 +21,7 @@ import (
 type replicaPair struct {
 	t           testing.TB
 	random      *rand.Rand
-	engines     [2]*Engine
+	engines     []*Engine
 	expected    model
 	nextVersion uint64
 	keyCount    int
@@ -29,7 +29,7 @@ type replicaPair struct {
 
 func newReplicaPair(t testing.TB, seed uint64, keyCount int) *replicaPair {
 	p := &replicaPair{t: t, random: rand.New(rand.NewPCG(seed, 0)), expected: model{}, nextVersion: 1, keyCount: keyCount}
-	p.engines = [2]*Engine{startEngine(t, vfs.NewMem()), startEngine(t, vfs.NewMem())}
+	p.engines = []*Engine{startEngine(t, vfs.NewMem()), startEngine(t, vfs.NewMem())}
 	p.write(2 * keyCount)
 	moveToFiles(t, p.engines[0])
 	p.write(keyCount / 8)
@@ -44,7 +44,10 @@ func formatPairKey(index int) []byte {
 
 // write puts or deletes random keys.
 func (p *replicaPair) write(count int) {
-	batches := []*Batch{p.engines[0].NewBatch(), p.engines[1].NewBatch()}
+	var batches []*Batch
+	for _, engine := range p.engines {
+		batches = append(batches, engine.NewBatch())
+	}
 	for range count {
 		index, isDelete := p.random.IntN(p.keyCount), p.random.IntN(4) == 0
 		at := position.OfKey(formatPairKey(index))

@@ -44,6 +44,8 @@ const (
 	frameTable
 	// frameUpdates precedes all other frames of a resumed snapshot; see snapshot_resume.go.
 	frameUpdates
+	// frameIncrement is the only kind in an incremental snapshot; see snapshot_increment.go.
+	frameIncrement
 )
 
 // WriteSnapshot writes the contents of the view to w, in scheduler slices. It sends no dead
@@ -56,7 +58,7 @@ func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
 func (v *View) ResumeSnapshot(ctx context.Context, w io.Writer, prefix StagedPrefix) (err error) {
 	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize)}
 	if prefix.End != v.span.Interval.Start {
-		err = sender.sendUpdates(ctx, prefix)
+		err = sender.sendUpdates(ctx, frameUpdates, prefix.End, prefix.Origin.NextVersion)
 	}
 	for _, s := range v.segments {
 		interval := s.span.Interval.Intersect(position.Interval{Start: prefix.End, End: v.span.Interval.End})

@@ -31,6 +31,9 @@ type Staged struct {
 	// startTime is on the wall clock, so that it bounds the age of the values across restarts.
 	startTime time.Time
 	isResumed bool
+	// hasBase is true after OfferBase. increment is nil unless the sender has used that base. There are no segments then.
+	hasBase   bool
+	increment *increment
 	// isConsumed is true after Discard or Replace.
 	isConsumed bool
 }

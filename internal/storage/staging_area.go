@@ -41,7 +41,7 @@ func (e *Engine) StageSnapshot(span Span) *Staged {
 	staged := &Staged{area: e.staging, span: span}
 	for _, s := range e.staging.takeMatches(func(_ int, s suspendedSnapshot) bool { return s.span == span }) {
 		staged.Discard()
-		staged = s
+		staged, s.hasBase = s, false
 	}
 	return staged
 }

@@ -18,6 +18,7 @@ var requiredCounters = []string{
 	"telwick_pages_during_rewrite_total",
 	"telwick_snapshots_across_split_total",
 	"telwick_snapshots_resumed_total",
+	"telwick_snapshots_incremental_total",
 	"telwick_followers_regressed_total",
 	"telwick_move_rollbacks_total",
 	"telwick_standby_hedges_total",

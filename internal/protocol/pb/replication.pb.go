@@ -1387,9 +1387,11 @@ type SnapshotReply struct {
 	// The recipient has already applied the snapshot's index, so the transfer ends with success.
 	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// What the recipient has kept of an interrupted transfer. The sender may update it instead of sending it again.
-	Prefix        *StagedPrefix `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prefix *StagedPrefix `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Unless this is 0, the recipient has the records of the span as they were before this version. The sender may send an incremental snapshot.
+	BaseNextVersion uint64 `protobuf:"varint,115,opt,name=base_next_version,json=baseNextVersion,proto3" json:"base_next_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
@@ -1441,6 +1443,13 @@ func (x *SnapshotReply) GetPrefix() *StagedPrefix {
 		return x.Prefix
 	}
 	return nil
+}
+
+func (x *SnapshotReply) GetBaseNextVersion() uint64 {
+	if x != nil {
+		return x.BaseNextVersion
+	}
+	return 0
 }
 
 // StagedPrefix is a storage.StagedPrefix.
@@ -1733,12 +1742,13 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\vstored_size\x18\x02 \x01(\x04R\n" +
 	"storedSize\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
-	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\x9b\x01\n" +
+	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\xc7\x01\n" +
 	"\rSnapshotReply\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x126\n" +
-	"\x06prefix\x18\x04 \x01(\v2\x1e.telwick.internal.StagedPrefixR\x06prefixJ\x04\b\x03\x10\x04\"`\n" +
+	"\x06prefix\x18\x04 \x01(\v2\x1e.telwick.internal.StagedPrefixR\x06prefix\x12*\n" +
+	"\x11base_next_version\x18s \x01(\x04R\x0fbaseNextVersionJ\x04\b\x03\x10\x04\"`\n" +
 	"\fStagedPrefix\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12!\n" +

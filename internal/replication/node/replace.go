@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/telwick/telwick/internal/base/testhook"
@@ -124,7 +125,13 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			return
 		}
 		p.saveVacatedSpan()
-		if err := p.retained.applyReplacement(change, p.retainedChange); err != nil {
+		err := p.retained.applyReplacement(change, p.retainedChange)
+		if errors.Is(err, errNotRetained) { // The base of an incremental snapshot is gone.
+			change.Staged.Discard()
+			p.executor.post(func(*loop) { done(err) })
+			return
+		}
+		if err != nil {
 			p.executor.fail(fmt.Errorf("replace the data of partition %d: %w", change.PartitionID, err))
 			return
 		}

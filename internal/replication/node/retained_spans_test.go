@@ -105,7 +105,7 @@ func TestRetainedSpanIsDeletedOnceARouteLacksItsReplica(t *testing.T) {
 		rightID, survivor := s.right.Partition.PartitionId, c.nodes[s.survivorID]
 		c.startMove(rightID, 4, s.survivorID)
 		c.waitForMove(rightID)
-		snapshotTransfers{survivor.shared}.ReleaseSpan(rightID)
+		snapshotTransfers{survivor.shared}.ReleaseSpan(rightID, nil)
 		time.Sleep(30 * time.Second)
 		require.True(t, c.isStored(s.survivorID, s.rightKeys[0]))
 		require.True(t, survivor.IsPurging())

@@ -72,22 +72,29 @@ func (t snapshotTransfers) buildTrailer(partitionID uint64, recipient *pb.Member
 }
 
 // ReserveSpan implements snapshot.Installer.
-func (t snapshotTransfers) ReserveSpan(state *statemachine.State, size uint64) error {
-	_, err := callLoop(t.executor.ctx, t.executor, func(l *loop, done func(struct{}, error)) {
+func (t snapshotTransfers) ReserveSpan(state *statemachine.State, size uint64) (baseNextVersion uint64, err error) {
+	return callLoop(t.executor.ctx, t.executor, func(l *loop, done func(uint64, error)) {
 		if r := l.replicas.find(state.Descriptor().PartitionId); r != nil && l.environment.Tick < r.copyRetryTick {
-			done(struct{}{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d could not quarantine its replica of partition %d", l.config.NodeID, r.group.PartitionID()))
+			done(0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d could not quarantine its replica of partition %d", l.config.NodeID, r.group.PartitionID()))
 			return
 		}
-		done(struct{}{}, l.snapshots.addReservation(state, size))
+		if err := l.snapshots.addReservation(state, size); err != nil {
+			done(0, err)
+			return
+		}
+		l.snapshots.bases.offer(state, func(sinceVersion uint64) { done(sinceVersion, nil) })
 	})
-	return err
 }
 
 // ReleaseSpan implements snapshot.Installer.
-func (t snapshotTransfers) ReleaseSpan(partitionID uint64) {
+func (t snapshotTransfers) ReleaseSpan(partitionID uint64, incrementErr error) {
 	t.executor.post(func(l *loop) {
+		if incrementErr != nil {
+			l.snapshots.bases.recordFailure(partitionID, incrementErr)
+		}
 		delete(l.replicas.incoming, partitionID)
 		delete(l.snapshots.reservedSizes, partitionID)
+		delete(l.snapshots.bases.offered, partitionID)
 		l.lifecycle.postponeReopening(l.replicas.find(partitionID))
 	})
 }

@@ -84,7 +84,8 @@ func TestSnapshotAcrossASplitMakesItsRecipientApplyThatSplit(t *testing.T) {
 		holder := c.nodes[s.holderID]
 		time.Sleep(time.Second)
 		require.Len(t, holder.ListReplicas(), 1)
-		require.ErrorContains(t, snapshotTransfers{holder.shared}.ReserveSpan(statemachine.Import(left), 0), "has yet to apply")
+		_, err = snapshotTransfers{holder.shared}.ReserveSpan(statemachine.Import(left), 0)
+		require.ErrorContains(t, err, "has yet to apply")
 		c.waitUntil("the right side exists", func() bool { return len(holder.ListReplicas()) == 2 })
 	})
 }
@@ -104,7 +105,7 @@ func (c *testCluster) removeHolderAndLoseLeader(s unappliedSplit) {
 	require.NotContains(c.t, c.waitForMove(firstPartitionID), s.holderID)
 	time.Sleep(time.Second)
 	c.crashNode(s.leaderID)
-	snapshotTransfers{lagging.shared}.ReleaseSpan(rightID)
+	snapshotTransfers{lagging.shared}.ReleaseSpan(rightID, nil)
 	require.Nil(c.t, c.getReport(s.holderID, rightID))
 	require.Nil(c.t, c.getReport(s.laggingID, rightID))
 }

@@ -55,7 +55,7 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
 	writer := &recordWriter{writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
-	if err := writeRecords(ctx, writer, snapshot, reply.Prefix); err != nil {
+	if err := writeRecords(ctx, writer, snapshot, reply); err != nil {
 		if writer.err == nil && ctx.Err() == nil {
 			return false, fmt.Errorf("%w: %w", ErrRead, err)
 		}
@@ -69,8 +69,15 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	return reply.GetIsCurrent(), err
 }
 
-// writeRecords resumes from offered, which may be nil, if it can.
-func writeRecords(ctx context.Context, writer io.Writer, snapshot statemachine.Snapshot, offered *pb.StagedPrefix) error {
+// writeRecords omits what reply offers, if that pays.
+func writeRecords(ctx context.Context, writer io.Writer, snapshot statemachine.Snapshot, reply *pb.SnapshotReply) error {
+	// After a read error, a whole snapshot at least sends the segments before the damage.
+	if sinceVersion := reply.BaseNextVersion; sinceVersion != 0 {
+		if isSmall, _ := snapshot.View.ShouldSendIncrement(ctx, sinceVersion); isSmall {
+			return snapshot.View.WriteIncrementalSnapshot(ctx, writer, sinceVersion)
+		}
+	}
+	offered := reply.Prefix
 	end, err := position.Decode(offered.GetEnd())
 	prefix := storage.StagedPrefix{End: end, Origin: storage.SnapshotOrigin{BranchID: offered.GetBranchId(), NextVersion: offered.GetNextVersion()}}
 	if offered != nil && err == nil && snapshot.CanResume(prefix) {

@@ -2,8 +2,8 @@
 // their own:
 //
 //  1. The sender writes a header with the state. The receiver reserves the span, and replies with
-//     the prefix that it has kept of an interrupted transfer, if any.
-//  2. The sender writes the changes of that prefix and the other records, which the receiver stages in its store.
+//     what it has: outdated records of the whole span, or the prefix of an interrupted transfer.
+//  2. The sender writes the changes of one of those, and any other records. The receiver stages them in its store.
 //  3. The sender writes a trailer. The receiver installs the snapshot durably, and replies.
 package snapshot
 

@@ -11,9 +11,12 @@ const (
 	controllerPausePath = "internal/control/cuts/pause.go"
 	nodePausePath       = "internal/replication/node/pause.go"
 	groupCutPath        = "internal/replication/group/cut.go"
+
+	snapshotResumePath    = "internal/storage/snapshot_resume.go"
+	snapshotIncrementPath = "internal/storage/snapshot_increment.go"
 )
 
-// plantedBugs holds edits of the repository's files, each of which breaks cuts, recoveries, versions or the stop of a fork. The simulation must find them all.
+// plantedBugs holds edits of the repository's files, each of which breaks cuts, recoveries, incremental snapshots, versions or the stop of a fork. The simulation must find them all.
 var plantedBugs = map[string][]edit{
 	"early-resume": {{controllerPausePath, `\tvar startTime time\.Time`, `
 		if *decisionTime = time.Now(); len(leaders) > 0 {
@@ -42,6 +45,10 @@ var plantedBugs = map[string][]edit{
 		{nodePausePath, `\tbudget +pauseBudget`, "$0; isKnown map[uint64]bool", 1},
 		{nodePausePath, `\tfor r := range l\.listDataReplicas\(positions\) \{`, "pause.isKnown = map[uint64]bool{}; $0 pause.isKnown[r.group.PartitionID()] = true", 1},
 	},
+	"increment-keeps-deleted-keys": {
+		{snapshotResumePath, `m\.write\(&block\.Row\{Hash: staged\.Hash.*`, "", 1}, {snapshotIncrementPath, `digest != expectedDigest`, "false", 1},
+	},
+	"increment-is-not-installed":   {{snapshotIncrementPath, `staged\.increment\.addTo\(base, .*`, "base)", 1}},
 	"version-jump-omitted":         {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
 	"version-jump-repeats":         {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
 	"fork-with-equal-terms":        {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
