@@ -187,7 +187,7 @@ func TestValuesThatAnIncrementalSnapshotHidesArePurgedFromTheTimeOfTheirDeath(t 
 		require.NoError(p, source.Replace(Replacement{Clear: allData, Staged: stageSnapshot(p, source, allData, writeSnapshot(p, p.engine, allData))}))
 		deathTime := time.Now()
 		p.changeRecords(p.T, source, 50)
-		time.Sleep(testPurgeAfter * 3 / 4)
+		time.Sleep(testPurgeAfter*3/4 + maintenanceInterval/2)
 		staged, err := stageIncrement(p, p.engine, allData, writeIncrement(p, source, allData, sinceVersion))
 		require.NoError(p, err)
 		require.NoError(p, p.engine.Replace(Replacement{Clear: allData, Staged: staged, LastWriteTime: deathTime.UnixMilli()}))

@@ -33,7 +33,7 @@ func (t snapshotTransfers) send(r *replica, request group.SnapshotRequest, sourc
 	config, index, isCurrent := t.config, source.State.GetApplied().GetIndex(), false
 	if err == nil {
 		sender := snapshot.Sender{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, IsPeerAlive: t.isPeerAlive,
-			Scheduler: config.Scheduler, Hooks: config.Hooks}
+			Scheduler: config.Scheduler, SentBytes: t.metrics.snapshotSentBytes, Hooks: config.Hooks}
 		isCurrent, err = sender.Send(t.executor.ctx, request.Recipient.NodeId, source, func() (*pb.SnapshotTrailer, error) {
 			return t.buildTrailer(r.group.PartitionID(), request.Recipient, index)
 		})

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/admission"
@@ -30,6 +31,7 @@ type Sender struct {
 	FindAddress func(nodeID uint64) (string, bool)
 	IsPeerAlive PeerCheck
 	Scheduler   *admission.Scheduler
+	SentBytes   prometheus.Counter
 	Hooks       *testhook.Hooks
 }
 
@@ -54,7 +56,7 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 		return reply.GetIsCurrent(), err
 	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
-	writer := &recordWriter{writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
+	writer := &recordWriter{sentBytes: s.SentBytes, writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
 	if err := writeRecords(ctx, writer, snapshot, reply); err != nil {
 		if writer.err == nil && ctx.Err() == nil {
 			return false, fmt.Errorf("%w: %w", ErrRead, err)
@@ -111,13 +113,15 @@ func exchangeMessages(stream *stream, message proto.Message) (*pb.SnapshotReply,
 	return reply, nil
 }
 
-// recordWriter keeps the last error of its writer.
+// recordWriter counts the bytes of its writer, and keeps its last error.
 type recordWriter struct {
-	writer io.Writer
-	err    error
+	writer    io.Writer
+	sentBytes prometheus.Counter
+	err       error
 }
 
 func (w *recordWriter) Write(p []byte) (count int, err error) {
 	count, w.err = w.writer.Write(p)
+	w.sentBytes.Add(float64(count))
 	return count, w.err
 }
