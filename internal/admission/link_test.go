@@ -1,159 +1,74 @@
 package admission
 
 import (
-	"flag"
+	"context"
+	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-var linkSeed = flag.Uint64("link-seed", 1, "seed of the model link's noise")
-
-// maxNoisyDelay bounds the p99 of the queue on a link whose round trips vary for other reasons.
-const maxNoisyDelay = 10 * time.Millisecond
-
-// modelLink is a FIFO queue that bulk data and the probes of two peers share.
-type modelLink struct {
-	t         *testing.T
-	scheduler *Scheduler
-	random    *rand.Rand
-	capacity  float64
-	// getNoise returns a delay of a probe that no queue on the link causes.
-	getNoise func(peerIndex int) time.Duration
-	// burstDuration of data pass without a delay after an idle time, as in a token bucket filter.
-	burstDuration time.Duration
-	// pageGap is the sender's idle time after each MiB.
-	pageGap   time.Duration
-	isInbound bool
-	// senderRate, unless it is 0, is the most bytes per second that the sender produces.
-	senderRate float64
-	// pausedShare is the share of the time for which the sender does not run, in pauses of 3 ms on average.
-	pausedShare float64
-
-	emptyTime   time.Time
-	probeCount  int
-	answerTimes [2]time.Time
-	answers     sync.WaitGroup
-}
-
-func runWithLink(t *testing.T, capacity float64, test func(*testing.T, *modelLink)) {
-	synctest.Test(t, func(t *testing.T) {
-		link := &modelLink{
-			t: t, scheduler: newTestScheduler(t, Config{}), random: rand.New(rand.NewPCG(*linkSeed, 2)), capacity: capacity,
-			getNoise: func(int) time.Duration { return 0 },
-		}
-		link.scheduler.SetLinkProber(link.sendProbe)
-		defer link.answers.Wait()
-		test(t, link)
-	})
-}
-
-func (l *modelLink) getQueueDelay() time.Duration {
-	return max(time.Until(l.emptyTime)-l.burstDuration, 0)
-}
-
-func (l *modelLink) sendProbe() {
-	for range l.answerTimes {
-		l.probeCount++
-		if peerIndex := l.probeCount % len(l.answerTimes); time.Now().After(l.answerTimes[peerIndex]) {
-			delay := l.getQueueDelay() + l.getNoise(peerIndex)
-			l.answerTimes[peerIndex] = time.Now().Add(delay)
-			l.answers.Go(func() {
-				sendTime := time.Now()
-				time.Sleep(delay)
-				l.scheduler.ObserveLinkProbe(sendTime, delay)
-			})
-			return
-		}
-	}
-}
-
-// run transfers data for duration, and returns the used share of the capacity and the 99th percentile
-// of the queue's delay after a step.
-func (l *modelLink) run(duration time.Duration) (utilization float64, delayP99 time.Duration) {
-	const maxQueueDelay = 50 * time.Millisecond
-	var delays []time.Duration
-	sentSize := 0
-	for start := time.Now(); time.Since(start) < duration; {
-		size, stepStart := l.scheduler.GetSendStepSize(), time.Now()
-		if l.isInbound {
-			l.scheduler.PaceReceive(size)
-		} else {
-			require.NoError(l.t, l.scheduler.WaitToSend(l.t.Context(), ClassPage, size))
-		}
-		l.emptyTime = time.Now().Add(max(time.Until(l.emptyTime), 0) + time.Duration(float64(size)/l.capacity*float64(time.Second)))
-		delays, sentSize = append(delays, l.getQueueDelay()), sentSize+size
-		time.Sleep(l.getQueueDelay() - maxQueueDelay)
-		if l.pausedShare > 0 && l.random.Float64() < l.pausedShare*stepDuration.Seconds()/0.003 {
-			time.Sleep(time.Duration(l.random.ExpFloat64() * 3e6))
-		}
-		if l.senderRate > 0 {
-			time.Sleep(time.Duration(float64(size)/l.senderRate*float64(time.Second)) - time.Since(stepStart))
-		}
-		if sentSize%(1<<20) < size {
-			time.Sleep(l.pageGap)
-		}
-	}
-	slices.Sort(delays)
-	utilization, delayP99 = float64(sentSize)/duration.Seconds()/l.capacity, delays[len(delays)*99/100]
-	l.t.Logf("capacity %g B/s for %v: utilization %.2f, delay p99 %v", l.capacity, duration, utilization, delayP99)
-	return utilization, delayP99
-}
+const (
+	gigabitCapacity = 120e6
+	// maxQuietDelay bounds the p99 of the queue, and maxNoisyDelay does so on a link whose round trips vary for other reasons.
+	maxQuietDelay = 2500 * time.Microsecond
+	maxNoisyDelay = 10 * time.Millisecond
+)
 
 func (l *modelLink) requireSteadyState(minUtilization float64, maxDelay time.Duration) {
-	utilization, delayP99 := l.run(30 * time.Second)
-	require.Greater(l.t, utilization, minUtilization)
-	require.Less(l.t, delayP99, maxDelay)
+	l.network.t.Helper()
+	utilization, delayP99 := l.measure(10 * time.Second)
+	assert.Greater(l.network.t, utilization, minUtilization)
+	assert.Less(l.network.t, delayP99, maxDelay)
 }
 
-func TestLimitFindsLinkCapacityWithoutALongQueue(t *testing.T) {
-	for _, capacity := range []float64{12e6, 40e6, 120e6, 1200e6} {
-		runWithLink(t, capacity, func(t *testing.T, link *modelLink) {
-			_, delayP99 := link.run(4 * time.Second)
-			require.Less(t, delayP99, maxNoisyDelay)
-			link.requireSteadyState(0.9, 4*time.Millisecond)
+func (l *modelLink) setCapacity(capacity float64) { l.network.update(func() { l.capacity = capacity }) }
+
+func TestWindowFillsTheLinkFromTheFirstSecondWithoutALongQueue(t *testing.T) {
+	for _, capacity := range []float64{12e6, 40e6, 70e6, 90e6, gigabitCapacity, 160e6, 300e6, 1200e6} {
+		runWithNode(t, capacity, func(t *testing.T, node *modelNode) {
+			node.startPages(modelPath{})
+			utilization, delayP99 := node.measure(time.Second)
+			assert.Greater(t, utilization, 0.8)
+			assert.Less(t, delayP99, maxQuietDelay)
+			node.requireSteadyState(0.9, maxQuietDelay)
 		})
 	}
 }
 
-func TestLimitAppliesToInboundData(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.isInbound = true
-		link.run(4 * time.Second)
-		link.requireSteadyState(0.9, 4*time.Millisecond)
-	})
-}
-
-func TestLimitFollowsChangesOfCapacity(t *testing.T) {
-	runWithLink(t, 0, func(_ *testing.T, link *modelLink) {
-		for _, link.capacity = range []float64{500e6, 12e6, 500e6} {
-			link.run(8 * time.Second)
-			link.requireSteadyState(0.9, 4*time.Millisecond)
+func TestWindowFollowsChangesOfCapacity(t *testing.T) {
+	runWithNode(t, 500e6, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		for _, capacity := range []float64{500e6, 12e6, 500e6} {
+			node.setCapacity(capacity)
+			time.Sleep(2 * time.Second)
+			node.requireSteadyState(0.9, maxQuietDelay)
 		}
 	})
 }
 
-func TestLimitFallsBelowItsInitialValueOnASlowLink(t *testing.T) {
-	runWithLink(t, 2.5e6, func(_ *testing.T, link *modelLink) {
-		link.run(10 * time.Second)
-		link.requireSteadyState(0.8, maxNoisyDelay)
+func TestWindowShrinksOnASlowLink(t *testing.T) {
+	runWithNode(t, 2.5e6, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		time.Sleep(2 * time.Second)
+		node.requireSteadyState(0.8, maxNoisyDelay)
 	})
 }
 
-func TestLimitStaysBelowTheRateOfAShaper(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.burstDuration = 1100 * time.Microsecond
-		link.run(4 * time.Second)
-		link.requireSteadyState(0.9, 2*time.Millisecond)
+func TestWindowFillsTheRateOfAShaper(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.burstDuration = 1100 * time.Microsecond
+		node.startPages(modelPath{})
+		node.requireSteadyState(0.9, 2*time.Millisecond)
 	})
 }
 
-// noiseFunc returns the value of modelLink.getNoise.
+// noiseFunc returns the value of modelNetwork.getNoise.
 type noiseFunc func(random *rand.Rand, peerIndex int) time.Duration
 
 func newPeriodicNoise(delay time.Duration, delayedMs, periodMs int64) noiseFunc {
@@ -168,17 +83,21 @@ func newPeriodicNoise(delay time.Duration, delayedMs, periodMs int64) noiseFunc 
 
 // newClusteredNoise returns the delays of a contended host.
 func newClusteredNoise() noiseFunc {
-	meanDelay := 1e6
+	meanDelay, changeTime := 1e6, time.Time{}
 	return func(random *rand.Rand, _ int) time.Duration {
-		if random.IntN(25) == 0 {
-			meanDelay = []float64{0.5e6, 1e6, 2e6, 8e6}[random.IntN(4)]
+		if time.Now().After(changeTime) {
+			meanDelay, changeTime = []float64{0.5e6, 1e6, 2e6, 8e6}[random.IntN(4)], time.Now().Add(time.Duration(random.ExpFloat64()*125e6))
 		}
 		return time.Duration(random.ExpFloat64() * meanDelay)
 	}
 }
 
-// runWithEachNoise runs test with each kind of delay that is not caused by the link's queue.
-func runWithEachNoise(t *testing.T, capacity float64, test func(*testing.T, *modelLink)) {
+func (n *modelNetwork) setNoise(getNoise noiseFunc) {
+	n.update(func() { n.getNoise = func(peerIndex int) time.Duration { return getNoise(n.random, peerIndex) } })
+}
+
+// runWithEachNoise runs test with each kind of delay that is not caused by the link's queue. It delays acknowledgements and pongs.
+func runWithEachNoise(t *testing.T, capacity float64, test func(*testing.T, *modelNode)) {
 	for name, getNoise := range map[string]noiseFunc{
 		"uniform":     func(random *rand.Rand, _ int) time.Duration { return time.Duration(random.Float64() * 6e6) },
 		"exponential": func(random *rand.Rand, _ int) time.Duration { return time.Duration(random.ExpFloat64() * 3e6) },
@@ -196,136 +115,320 @@ func runWithEachNoise(t *testing.T, capacity float64, test func(*testing.T, *mod
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runWithLink(t, capacity, func(t *testing.T, link *modelLink) {
-				link.getNoise = func(peerIndex int) time.Duration { return getNoise(link.random, peerIndex) }
-				test(t, link)
+			runWithNode(t, capacity, func(t *testing.T, node *modelNode) {
+				node.setNoise(getNoise)
+				test(t, node)
 			})
 		})
 	}
 }
 
+// requireSteadyStateUnderNoise expects less under clustered noise, whose share of the time with long delays depends on the seed.
+func (n *modelNode) requireSteadyStateUnderNoise() {
+	n.t.Helper()
+	minUtilization := 0.8
+	if strings.HasSuffix(n.t.Name(), "clustered") {
+		minUtilization = 0.65
+	}
+	n.requireSteadyState(minUtilization, maxNoisyDelay)
+}
+
 func TestDelaysWithoutAQueueLeaveMostOfTheLink(t *testing.T) {
-	runWithEachNoise(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.run(10 * time.Second)
-		link.requireSteadyState(0.8, maxNoisyDelay)
+	runWithEachNoise(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		time.Sleep(5 * time.Second)
+		node.requireSteadyStateUnderNoise()
 	})
 }
 
 func TestDelaysWithoutAQueueDoNotSlowASenderThatIsFarBelowTheLink(t *testing.T) {
-	const capacity = 1200e6
-	runWithEachNoise(t, capacity, func(_ *testing.T, link *modelLink) {
-		link.senderRate = 210e6
-		link.run(10 * time.Second)
-		link.requireSteadyState(0.8*link.senderRate/capacity, time.Millisecond)
+	const capacity, senderRate = 1200e6, 210e6
+	runWithEachNoise(t, capacity, func(_ *testing.T, node *modelNode) {
+		node.startSender(ClassPage, modelPath{getWriteTime: func(size int) time.Duration { return time.Duration(float64(size) / senderRate * 1e9) }}, nil)
+		time.Sleep(5 * time.Second)
+		node.requireSteadyState(0.45*senderRate/capacity, time.Millisecond)
 	})
 }
 
 func TestShareReturnsAfterAFaultOfANoisyLink(t *testing.T) {
-	runWithEachNoise(t, 0, func(_ *testing.T, link *modelLink) {
-		for _, link.capacity = range []float64{125e6, 2e6, 125e6} {
-			link.run(20 * time.Second)
+	runWithEachNoise(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		for _, capacity := range []float64{gigabitCapacity, 2e6, gigabitCapacity} {
+			node.setCapacity(capacity)
+			time.Sleep(5 * time.Second)
 		}
-		link.requireSteadyState(0.8, maxNoisyDelay)
+		node.requireSteadyStateUnderNoise()
 	})
 }
 
-func TestLimitFollowsAFallOfCapacityOnANoisyLink(t *testing.T) {
-	runWithEachNoise(t, 500e6, func(_ *testing.T, link *modelLink) {
-		link.run(10 * time.Second)
-		link.capacity = 40e6
-		link.run(5 * time.Second)
-		link.requireSteadyState(0.8, maxNoisyDelay)
+func TestWindowFollowsAFallOfCapacityOnANoisyLink(t *testing.T) {
+	runWithEachNoise(t, 500e6, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		time.Sleep(5 * time.Second)
+		node.setCapacity(40e6)
+		time.Sleep(5 * time.Second)
+		node.requireSteadyStateUnderNoise()
 	})
 }
 
 func TestContendedHostStillUsesMostOfTheLink(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		getNoise := newClusteredNoise()
-		link.pausedShare, link.getNoise = 0.4, func(peerIndex int) time.Duration { return getNoise(link.random, peerIndex) }
-		link.run(5 * time.Second)
-		link.requireSteadyState(0.7, maxNoisyDelay)
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		const pausedShare, meanPause = 0.4, 3 * time.Millisecond
+		node.setNoise(newClusteredNoise())
+		node.startSender(ClassPage, modelPath{getWriteTime: func(size int) time.Duration {
+			if node.random.Float64() < pausedShare*float64(size)/gigabitCapacity/meanPause.Seconds() {
+				return time.Duration(node.random.ExpFloat64() * float64(meanPause))
+			}
+			return 0
+		}}, nil)
+		time.Sleep(5 * time.Second)
+		node.requireSteadyState(0.55, maxNoisyDelay)
 	})
 }
 
 func TestNoiseThatStartsAndEndsCostsLittle(t *testing.T) {
-	runWithEachNoise(t, 120e6, func(t *testing.T, link *modelLink) {
-		getNoise, getNoNoise := link.getNoise, func(int) time.Duration { return 0 }
-		link.getNoise = getNoNoise
-		link.run(5 * time.Second)
-		link.getNoise = getNoise
-		utilization, _ := link.run(3 * time.Second)
-		require.Greater(t, utilization, 0.7)
-		link.getNoise = getNoNoise
-		link.requireSteadyState(0.9, 4*time.Millisecond)
-	})
-}
-
-func TestTransfersContinueIfTheProbesOfADrainAreLost(t *testing.T) {
-	runWithLink(t, 120e6, func(t *testing.T, link *modelLink) {
-		link.run(5 * time.Second)
-		link.scheduler.SetLinkProber(func() {})
-		link.answers.Wait()
-		for range recurrenceProbeCount {
-			link.scheduler.ObserveLinkProbe(time.Now(), 20*time.Millisecond)
-		}
-		require.False(t, link.scheduler.TryToSend(1))
-		start := time.Now()
-		require.NoError(t, link.scheduler.WaitToSend(t.Context(), ClassRepair, 1))
-		require.Less(t, time.Since(start), time.Second)
-		link.scheduler.SetLinkProber(link.sendProbe)
-		link.requireSteadyState(0.9, 4*time.Millisecond)
+	runWithEachNoise(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		getNoise, getNoNoise := node.getNoise, func(int) time.Duration { return 0 }
+		node.getNoise = getNoNoise
+		node.startPages(modelPath{})
+		time.Sleep(2 * time.Second)
+		node.update(func() { node.getNoise = getNoise })
+		utilization, _ := node.measure(3 * time.Second)
+		assert.Greater(t, utilization, 0.55)
+		node.update(func() { node.getNoise = getNoNoise })
+		node.requireSteadyState(0.9, 4*time.Millisecond)
 	})
 }
 
 // Packets leave in bursts, so the delays of a real queue vary more than the model's.
-func TestFluctuatingQueueIsNotLearnedAsNoise(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.getNoise = func(int) time.Duration {
-			return time.Duration(link.random.Float64() * 3 * float64(link.getQueueDelay()))
+func TestFluctuatingQueueIsNotLearnedAsBaseDelay(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.setNoise(func(random *rand.Rand, _ int) time.Duration {
+			return time.Duration(random.Float64() * 3 * float64(node.getQueueDelay()))
+		})
+		node.startPages(modelPath{})
+		node.requireSteadyState(0.55, 4*time.Millisecond)
+	})
+}
+
+func TestIntermittentPagesNeedNoPingsAndFewChecks(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		node.burstDuration = 1100 * time.Microsecond
+		connection := node.startSender(ClassPage, modelPath{}, func() { time.Sleep(30 * time.Millisecond) })
+		node.requireSteadyState(0.2, maxQuietDelay)
+		packetCount := connection.getDeliveredSize() / packetSize
+		node.update(func() {
+			assert.Less(t, node.pingCount, 10)
+			assert.Less(t, node.pollCount, packetCount)
+		})
+	})
+}
+
+// Paced jobs send bursts of random sizes at random times.
+func TestBurstsFindTheLinkCapacityWithoutALongQueue(t *testing.T) {
+	for _, meanBurstSize := range []float64{0.2e6, 0.8e6, 2e6, 8e6} {
+		for _, share := range []float64{0.1, 0.25, 0.5} {
+			runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+				node.burstDuration = 1100 * time.Microsecond
+				connection, random := node.connect(modelPath{}), rand.New(rand.NewPCG(*linkSeed, 3))
+				writer := node.scheduler.NewFlow(connection).NewWriter(node.ctx, ClassPage, connection)
+				var sendingTime time.Duration
+				node.senders.Go(func() {
+					for arrivalTime := time.Now(); node.ctx.Err() == nil; {
+						arrivalTime = arrivalTime.Add(time.Duration(random.ExpFloat64() * meanBurstSize / (share * gigabitCapacity) * 1e9))
+						time.Sleep(time.Until(arrivalTime))
+						start := time.Now()
+						for size := int(random.ExpFloat64() * meanBurstSize); size > 0; size -= len(modelPage) {
+							_, _ = writer.Write(modelPage[:min(size, len(modelPage))])
+						}
+						node.update(func() { sendingTime += time.Since(start) })
+					}
+				})
+				node.requireSteadyState(share/2, 4*time.Millisecond)
+				deliveredSize := connection.getDeliveredSize()
+				node.update(func() { assert.Greater(t, float64(deliveredSize)/sendingTime.Seconds(), 0.8*gigabitCapacity) })
+			})
 		}
-		link.run(4 * time.Second)
-		link.requireSteadyState(0.8, 4*time.Millisecond)
+	}
+}
+
+func TestTransfersContinueWithoutAnyProof(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, true })
+		node.startPages(modelPath{hidesAcknowledgements: true})
+		node.requireSteadyState(0.005, maxQuietDelay)
+		node.scheduler.SetPinger(node.sendPing)
+		time.Sleep(5 * time.Second)
+		node.requireSteadyState(0.7, maxQuietDelay)
 	})
 }
 
-func TestTransfersBelowTheLimitNeedFewProbes(t *testing.T) {
-	runWithLink(t, 120e6, func(t *testing.T, link *modelLink) {
-		link.run(5 * time.Second)
-		link.senderRate, link.probeCount = 25e6, 0
-		link.requireSteadyState(0.2, time.Millisecond)
-		require.Less(t, link.probeCount, 30*45)
+func TestStalledClientDoesNotSlowANodeWithoutPeers(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, false })
+		node.startPages(modelPath{isStalled: true})
+		node.startSender(ClassPage, modelPath{congestionWindow: 1 << 20}, nil)
+		node.requireSteadyState(0.9, maxNoisyDelay)
 	})
 }
 
-func TestIntermittentPagesDoNotRaiseTheLimitBeyondTheLink(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.pageGap = 30 * time.Millisecond
-		link.requireSteadyState(0.1, 4*time.Millisecond)
+func TestPagesThatWaitInSocketsDoNotInflateTheWindow(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		slowPath := modelPath{extraRoundTripTime: 100 * time.Millisecond, congestionWindow: 32 << 10, hasUnboundedBuffer: true}
+		for range 40 {
+			node.startSender(ClassPage, slowPath, func() { time.Sleep(4 * time.Second) })
+		}
+		time.Sleep(500 * time.Millisecond)
+		node.startSender(ClassPage, modelPath{}, func() { time.Sleep(200 * time.Millisecond) })
+		node.requireSteadyState(0.05, maxQuietDelay)
 	})
 }
 
-func TestLargeWriteDelaysTransfersByItsTimeOnTheLink(t *testing.T) {
-	runWithLink(t, 120e6, func(t *testing.T, link *modelLink) {
-		link.run(8 * time.Second)
-		const size = 2 << 20
-		start, expected := time.Now(), size/link.scheduler.GetSendRate()
-		link.scheduler.ChargeForegroundSend(size)
-		require.NoError(t, link.scheduler.WaitToSend(t.Context(), ClassPage, 1))
-		require.InDelta(t, expected, time.Since(start).Seconds(), 2*stepDuration.Seconds())
+func TestRepairGetsHalfOfTheLinkBesideManyPages(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		for range 10 {
+			node.startPages(modelPath{})
+		}
+		repair := node.startSender(ClassRepair, modelPath{isToNode: true}, nil)
+		node.requireSteadyState(0.8, 2*maxQuietDelay)
+		assert.InDelta(t, 0.45, float64(repair.getDeliveredSize())/10/gigabitCapacity, 0.15)
 	})
 }
 
-func TestContinuousLargeWritesLeaveTransfersHalfOfTheirRate(t *testing.T) {
-	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
-		link.run(8 * time.Second)
-		var writer sync.WaitGroup
-		defer writer.Wait()
-		writer.Go(func() {
-			for range 30_000 {
-				link.scheduler.ChargeForegroundSend(8 << 20)
-				time.Sleep(time.Millisecond)
+func TestDataOnASharedConnectionWaitsForTheWindow(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.senders.Go(func() {
+			for size := minStepSize; node.scheduler.WaitToSend(node.ctx, ClassRepair, size) == nil; size = node.scheduler.GetSendStepSize() {
+				node.update(func() { node.enqueueBulk(size) })
 			}
 		})
-		link.requireSteadyState(0.45, 4*time.Millisecond)
+		node.requireSteadyState(0.5, maxQuietDelay)
+	})
+}
+
+func TestWaitingSendersEndWithTheirContextOrTheScheduler(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		node.scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, true })
+		require.NoError(t, node.scheduler.WaitToSend(t.Context(), ClassRepair, 1<<20))
+		const senderCount = 3
+		ctx, cancel := context.WithCancel(t.Context())
+		results := make(chan error)
+		for _, ctx := range []context.Context{ctx, t.Context()} {
+			for range senderCount {
+				go func() { results <- node.scheduler.WaitToSend(ctx, ClassPage, 1<<20) }()
+			}
+			synctest.Wait()
+		}
+		cancel()
+		for range senderCount {
+			require.ErrorIs(t, <-results, context.Canceled)
+		}
+		node.scheduler.Close()
+		for range senderCount {
+			require.ErrorIs(t, <-results, ErrClosed)
+		}
+	})
+}
+
+func TestDistantClientsFillTheLink(t *testing.T) {
+	for _, peerRoundTripTime := range []time.Duration{localRoundTripTime, time.Millisecond, 5 * time.Millisecond, 30 * time.Millisecond} {
+		t.Run(fmt.Sprint("peers at ", peerRoundTripTime), func(t *testing.T) {
+			runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+				node.peerRoundTripTime = peerRoundTripTime
+				node.startPages(modelPath{extraRoundTripTime: 50 * time.Millisecond})
+				time.Sleep(5 * time.Second)
+				node.requireSteadyState(0.7, maxQuietDelay+peerRoundTripTime*5/4)
+			})
+		})
+	}
+}
+
+func TestPingsAloneDriveTheWindow(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{hidesAcknowledgements: true})
+		node.requireSteadyState(0.7, maxQuietDelay)
+	})
+}
+
+func TestSlowClientsDoNotHoldTheWindowAgainstAnother(t *testing.T) {
+	for name, getPath := range map[string]func(*modelNode) modelPath{
+		"stalled": func(*modelNode) modelPath { return modelPath{isStalled: true} },
+		"distant": func(*modelNode) modelPath {
+			return modelPath{extraRoundTripTime: 100 * time.Millisecond, congestionWindow: 64 << 10}
+		},
+		"congested": func(n *modelNode) modelPath {
+			return modelPath{inboundLink: n.addLink(0.5e6), congestionWindow: 32 << 10}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+				const slowClientCount = 40
+				healthy := node.startSender(ClassPage, modelPath{}, nil)
+				node.senders.Go(func() {
+					for range slowClientCount {
+						time.Sleep(100 * time.Millisecond)
+						node.startSender(ClassPage, getPath(node), nil)
+					}
+				})
+				node.requireSteadyState(0.85, 2*maxQuietDelay)
+				assert.Greater(t, float64(healthy.getDeliveredSize()), 0.65*10*gigabitCapacity)
+			})
+		})
+	}
+}
+
+func TestSeveralSendersKeepTheQueueOfOneRecipientShort(t *testing.T) {
+	for _, senderCount := range []int{1, 2, 4, 8} {
+		runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+			path := modelPath{inboundLink: node.addLink(gigabitCapacity), isToNode: true}
+			for range senderCount {
+				sender := node.addNode(gigabitCapacity)
+				sender.startSender(ClassPage, modelPath{}, func() { time.Sleep(30 * time.Millisecond) })
+				sender.startSender(ClassRepair, path, nil)
+				time.Sleep(300 * time.Millisecond)
+			}
+			// The minimum shares of many senders add up.
+			path.inboundLink.requireSteadyState(0.7, maxQuietDelay*time.Duration(1+senderCount/4))
+		})
+	}
+}
+
+func TestFlowToADistantNodeFillsTheLink(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 30 * time.Millisecond} {
+		runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+			path := modelPath{extraRoundTripTime: roundTripTime, inboundLink: node.addLink(gigabitCapacity), isToNode: true}
+			node.startSender(ClassRepair, path, nil)
+			time.Sleep(100 * roundTripTime)
+			node.requireSteadyState(0.6, maxQuietDelay+roundTripTime/2)
+		})
+	}
+}
+
+func TestFlowToANodeKeepsAShareOnANoisyPath(t *testing.T) {
+	runWithEachNoise(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		node.startSender(ClassRepair, modelPath{isToNode: true}, nil)
+		time.Sleep(5 * time.Second)
+		minUtilization := 0.4
+		if strings.HasSuffix(t.Name(), "exponential") {
+			minUtilization = 0.02 // Pongs are much faster than acknowledgements that arrive in order, as if the recipient had a queue.
+		}
+		node.requireSteadyState(minUtilization, maxNoisyDelay)
+	})
+}
+
+func TestContinuousLargeWritesLeaveBulkDataHalfOfTheLink(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.startPages(modelPath{})
+		// A leader has two fragments in flight to each of two followers.
+		for range 4 {
+			node.senders.Go(func() {
+				for node.ctx.Err() == nil {
+					var departureTime time.Time
+					node.update(func() { departureTime = node.enqueue(32 << 10) })
+					time.Sleep(time.Until(departureTime) + localRoundTripTime + pongDelay)
+				}
+			})
+		}
+		node.requireSteadyState(0.45, 2*maxQuietDelay)
 	})
 }

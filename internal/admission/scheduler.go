@@ -1,7 +1,7 @@
 // Package admission schedules a node's background work (pages, repair, compaction and replica
 // checks) so that it does not delay writes. It bounds the memory of pages, runs CPU and disk work
-// in short slices between which all foreground work runs, and paces bulk sends below the capacity
-// of the link.
+// in short slices between which all foreground work runs, and sends bulk data through a window
+// that keeps the queue of the link short.
 package admission
 
 import (
@@ -40,9 +40,6 @@ const ListingMemoryDivisor = 4
 // extraPageSlotCount pages beyond one for each worker are in progress, so that the disk and the link have work too.
 const extraPageSlotCount = 3
 
-// maxWaitingSenders exceeds the number of goroutines that can send: memory budgets bound those that serve pages.
-const maxWaitingSenders = 1 << 16
-
 // ErrClosed is returned by calls that wait when or after the scheduler closes. It is retryable.
 var ErrClosed = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node is shutting down")
 
@@ -74,9 +71,7 @@ type Scheduler struct {
 	timeSlicer *timeSlicer
 	// processors is nil unless Config.OwnsRuntime is set and there are several.
 	processors *processorSwitch
-	// senders admits one caller at a time to the pacer.
-	senders *fairSemaphore
-	pacer   *pacer
+	link       *link
 }
 
 // New returns a scheduler, which the caller must close.
@@ -84,11 +79,10 @@ func New(config Config) *Scheduler {
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	workerCount := cmp.Or(config.WorkerCount, max(coreCount-1, 1))
 	s := &Scheduler{
-		memory:        newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
-		listingMemory: newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget)/ListingMemoryDivisor, maxWaitingPages),
-		pageSlots:     newFairSemaphore(int64(workerCount+extraPageSlotCount), maxWaitingPages),
-		senders:       newFairSemaphore(1, maxWaitingSenders),
-		pacer:         newPacer(),
+		memory:        newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget)),
+		listingMemory: newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget) / ListingMemoryDivisor),
+		pageSlots:     newFairSemaphore(int64(workerCount + extraPageSlotCount)),
+		link:          newLink(config),
 		// A fixed count does not depend on the machine, so that a simulation replays.
 		hasReservedCore: config.WorkerCount > 0 || coreCount > 1,
 	}
@@ -114,7 +108,7 @@ func (s *Scheduler) Close() {
 	s.pageSlots.close()
 	s.listingMemory.close()
 	s.runQueue.close()
-	s.senders.close()
+	s.link.close()
 	if s.processors != nil {
 		s.processors.close()
 	}

@@ -15,8 +15,7 @@ const overloadRetryDelayMs = 100
 // fairSemaphore is a weighted semaphore that serves its waiters round-robin among keys, and in
 // arrival order within a key. A large request is not overtaken, so it cannot starve.
 type fairSemaphore struct {
-	capacity       int64
-	maxWaiterCount int
+	capacity int64
 
 	mu          sync.Mutex
 	used        int64
@@ -39,8 +38,8 @@ type waiter struct {
 	result chan error
 }
 
-func newFairSemaphore(capacity int64, maxWaiterCount int) *fairSemaphore {
-	return &fairSemaphore{capacity: capacity, maxWaiterCount: maxWaiterCount, queuesByKey: map[uint64]*waiterQueue{}}
+func newFairSemaphore(capacity int64) *fairSemaphore {
+	return &fairSemaphore{capacity: capacity, queuesByKey: map[uint64]*waiterQueue{}}
 }
 
 // acquire waits for size units. It requires size <= capacity.
@@ -96,7 +95,7 @@ func (s *fairSemaphore) acquireOrEnqueue(key uint64, size int64) (*waiter, error
 	w := &waiter{size: size, enqueueTime: time.Now(), result: make(chan error, 1)}
 	queue.waiters = append(queue.waiters, w)
 	s.waiterCount++
-	if s.waiterCount > s.maxWaiterCount {
+	if s.waiterCount > maxWaitingPages {
 		s.refuseNewestLocked(queue)
 	}
 	return w, nil
@@ -110,7 +109,7 @@ func (s *fairSemaphore) refuseNewestLocked(longest *waiterQueue) {
 			longest = queue
 		}
 	}
-	err := pb.Errorf(pb.Code_CODE_OVERLOADED, "node is overloaded: %d background requests are waiting", s.maxWaiterCount)
+	err := pb.Errorf(pb.Code_CODE_OVERLOADED, "node is overloaded: %d background requests are waiting", maxWaitingPages)
 	err.RetryAfterMs = overloadRetryDelayMs
 	s.dequeueLocked(longest, len(longest.waiters)-1).result <- err
 }

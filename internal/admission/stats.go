@@ -8,15 +8,20 @@ type Stats struct {
 	GrantedMemory int64
 	// WaitingPageCount wait for a slot or for memory, and WaitingSliceCount for the CPU.
 	WaitingPageCount, WaitingSliceCount int
-	// SendRateLimit is in bytes per second.
-	SendRateLimit float64
+	// LinkRate is the send window's estimate of the link's rate for bulk data, in bytes per second, and SendWindowSize its size in bytes.
+	LinkRate       float64
+	SendWindowSize int
+	// SendWaitTime is the total time for which any bulk data has waited for a send window.
+	SendWaitTime time.Duration
 	// BusyTimes holds the total duration of the slices of each Class.
 	BusyTimes [classCount]time.Duration
 }
 
 // GetStats returns the current statistics.
 func (s *Scheduler) GetStats() Stats {
-	stats := Stats{SendRateLimit: s.pacer.getLimit()}
+	s.link.mu.Lock()
+	stats := Stats{LinkRate: s.link.window.rate, SendWindowSize: s.link.window.getLimit(), SendWaitTime: s.link.waitTime}
+	s.link.mu.Unlock()
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
 	_, slotWaiterCount := s.pageSlots.getUsage()
 	listingMemory, listingWaiterCount := s.listingMemory.getUsage()

@@ -61,8 +61,6 @@ type Config struct {
 	// ExportLocalDirectory, if not nil, returns the directory of the node in this process. It is the
 	// result of the first lookup, so the client shares its descriptors, and holds none until it is used.
 	ExportLocalDirectory func() *pb.DirectoryUpdate
-	// PacePageReads is as in wire.Dialer.
-	PacePageReads func(size int)
 }
 
 // Client is safe for concurrent use. Share one in a process: batching, routes and the retry
@@ -131,8 +129,7 @@ func New(config Config) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.discovery = rpc.NewDiscovery(c.lifetime, rpc.DiscoveryConfig{
 		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS, Priority: config.Priority,
-		PacePageReads: config.PacePageReads,
-		OnConflict:    func(err error) { c.endLifetime(classifyError(err)) },
+		OnConflict: func(err error) { c.endLifetime(classifyError(err)) },
 	})
 	c.table, c.findLocalPages, c.exportLocalDirectory = c.discovery.Table, config.FindLocalPages, config.ExportLocalDirectory
 	c.calls, c.pageConns = wire.NewPool(c.discovery.Dialer), newPageConnPool(c.discovery.Dialer)

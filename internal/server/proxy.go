@@ -19,8 +19,8 @@ func (i *instance) startProxy() {
 	proxy := &wire.Proxy{
 		Network: i.server.config.Network, FindAddress: i.member.FindAddress,
 		MaxTunnelCount: int64(i.server.connections.Clients.GetLimit() / clientConnectionsPerTunnel),
-		NewPacedWriter: func(ctx context.Context, writer io.Writer) io.Writer {
-			return i.scheduler.NewPacedWriter(ctx, admission.ClassPage, writer)
+		NewBulkWriter: func(ctx context.Context, caller *wire.Conn) io.Writer {
+			return i.scheduler.NewFlow(caller.GetSendQueue()).NewWriter(ctx, admission.ClassPage, caller)
 		},
 	}
 	proxy.Register(i.wireServer)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"flag"
 	"io"
 	"net"
 	"slices"
@@ -17,16 +16,12 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 )
 
-var firewallSourceIP = flag.String("firewall-source-ip", "127.0.0.1", "source address of the firewall; pages to a loopback address are not paced")
-
 // firewall is a proxy at each node's advertised address. Like a packet filter, it holds back the
 // bytes of a blocked connection without closing it.
 type firewall struct {
 	addresses []string
 	// isBlocked takes node IDs. The source of a client's connection is 0.
 	isBlocked atomic.Pointer[func(sourceID, targetID uint64) bool]
-	// getDelay, if set, returns the present one-way delay between two nodes.
-	getDelay atomic.Pointer[func() time.Duration]
 }
 
 // startFirewalledCluster starts a cluster whose nodes reach each other, and are reached, through a firewall.
@@ -69,7 +64,7 @@ func (f *firewall) forward(ctx context.Context, source net.Conn, targetID uint64
 	_, _ = input.Peek(1) // The copy below sees the same error.
 	handshake, _ := input.Peek(input.Buffered())
 	sourceID := uint64(1 + slices.IndexFunc(f.addresses, func(address string) bool { return bytes.Contains(handshake, []byte(address)) }))
-	target, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(*firewallSourceIP)}}).Dial("tcp", targetAddress)
+	target, err := net.Dial("tcp", targetAddress)
 	if err != nil {
 		return
 	}
@@ -77,22 +72,13 @@ func (f *firewall) forward(ctx context.Context, source net.Conn, targetID uint64
 	f.copyBytes(ctx, source, target, sourceID, targetID)
 }
 
-// copyBytes reads ahead, so that a delay does not limit the rate.
 func (f *firewall) copyBytes(ctx context.Context, to net.Conn, from io.Reader, sourceID, targetID uint64) {
-	type chunk struct {
-		data    []byte
-		dueTime time.Time
-	}
-	chunks := make(chan chunk, 64)
+	chunks := make(chan []byte, 64)
 	go func() {
 		defer close(chunks)
 		buffer := make([]byte, 64<<10)
 		for size, err := from.Read(buffer); err == nil; size, err = from.Read(buffer) {
-			dueTime := time.Now()
-			if getDelay := f.getDelay.Load(); getDelay != nil && sourceID != 0 {
-				dueTime = dueTime.Add((*getDelay)())
-			}
-			chunks <- chunk{slices.Clone(buffer[:size]), dueTime}
+			chunks <- slices.Clone(buffer[:size])
 		}
 	}()
 	waitUntilUnblocked := func() {
@@ -101,9 +87,8 @@ func (f *firewall) copyBytes(ctx context.Context, to net.Conn, from io.Reader, s
 		}
 	}
 	for chunk := range chunks {
-		time.Sleep(time.Until(chunk.dueTime))
 		waitUntilUnblocked()
-		if _, err := to.Write(chunk.data); err != nil {
+		if _, err := to.Write(chunk); err != nil {
 			_ = to.Close() // That ends the opposite direction, which closes from.
 		}
 	}

@@ -28,8 +28,6 @@ type DiscoveryConfig struct {
 	Network  wire.DialNetwork
 	TLS      *tls.Config
 	Priority wire.Priority
-	// PacePageReads is as in wire.Dialer.
-	PacePageReads func(size int)
 	// OnConflict, which may be nil, receives the error for an endpoint of a second cluster that
 	// answers only after the first has been selected.
 	OnConflict func(error)
@@ -62,7 +60,7 @@ func NewDiscovery(lifetime context.Context, config DiscoveryConfig) *Discovery {
 
 func (d *Discovery) newDialer(getClusterID func() string) *wire.Dialer {
 	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: getClusterID()} }
-	return &wire.Dialer{Network: d.config.Network, TLS: d.config.TLS, Priority: d.config.Priority, PacePageReads: d.config.PacePageReads, Identity: getIdentity}
+	return &wire.Dialer{Network: d.config.Network, TLS: d.config.TLS, Priority: d.config.Priority, Identity: getIdentity}
 }
 
 // ValidateEndpoints returns INVALID_ARGUMENT unless endpoints holds one or more HOST:PORT addresses.

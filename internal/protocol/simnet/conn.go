@@ -127,6 +127,23 @@ func (c *conn) Write(p []byte) (count int, err error) {
 	return count, nil
 }
 
+// GetUnacknowledgedSize returns the written bytes that have not reached the other host. Acknowledgements take no time.
+func (c *conn) GetUnacknowledgedSize() (size int) {
+	c.changed.L.Lock()
+	defer c.changed.L.Unlock()
+	if c.isOutputBlockedLocked() {
+		return c.peer.inputSize
+	}
+	size = c.peer.inputSize
+	for _, s := range c.peer.input {
+		if s.arrivalTime.After(time.Now()) {
+			break
+		}
+		size -= len(s.data)
+	}
+	return size
+}
+
 func (c *conn) getOutputLimitsLocked() LinkLimits {
 	return c.host.network.linkLimits[link{c.host.name, c.peer.host.name}]
 }

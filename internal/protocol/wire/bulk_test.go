@@ -21,19 +21,18 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestProxyAndDialerPacePagesButNotCalls(t *testing.T) {
+func TestProxyTreatsPagesButNotCallsAsBulkData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pageSize = 1 << 20
 		var sentSize countingWriter
-		receivedSize := 0
 		network := simnet.New(1)
 		host := network.StartHost("node")
-		dialer := &wire.Dialer{Network: network.StartHost("client"), PacePageReads: func(size int) { receivedSize += size }}
+		dialer := &wire.Dialer{Network: network.StartHost("client")}
 		getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: "test", NodeId: 1} }
 		f := startFixture(t, host, "node:1", wire.ServerConfig{Identity: getIdentity}, dialer)
 		proxy := &wire.Proxy{
 			Network: host, MaxTunnelCount: 2, FindAddress: func(uint64) (string, bool) { return f.target.Address, true },
-			NewPacedWriter: func(_ context.Context, writer io.Writer) io.Writer { return io.MultiWriter(&sentSize, writer) },
+			NewBulkWriter: func(_ context.Context, caller *wire.Conn) io.Writer { return io.MultiWriter(&sentSize, caller) },
 		}
 		proxy.Register(f.server)
 		f.server.HandleChannel(pb.Channel_CHANNEL_PAGE, wire.RoleRead, func(_ context.Context, conn *wire.Conn) {
@@ -44,7 +43,6 @@ func TestProxyAndDialerPacePagesButNotCalls(t *testing.T) {
 		_, err := f.echo(t.Context(), make([]byte, 1000))
 		require.NoError(t, err)
 		require.Zero(t, sentSize.Load())
-		require.Zero(t, receivedSize)
 
 		conn, err := dialer.Dial(t.Context(), f.target, pb.Channel_CHANNEL_PAGE)
 		require.NoError(t, err)
@@ -52,6 +50,5 @@ func TestProxyAndDialerPacePagesButNotCalls(t *testing.T) {
 		_, err = io.ReadFull(conn, make([]byte, pageSize))
 		require.NoError(t, err)
 		require.InEpsilon(t, pageSize, sentSize.Load(), 0.1)
-		require.Equal(t, pageSize, receivedSize)
 	})
 }

@@ -35,6 +35,8 @@ const (
 	maxHandshakeBackoff = 4 * time.Second
 	// maxRefusalRetryDelay bounds the wait of a refused request, which another node may be able to serve.
 	maxRefusalRetryDelay = time.Second
+	// gatewayStartTime precedes the start of every other client.
+	gatewayStartTime = 1
 )
 
 func (d *Dialer) getStartTime() int64 {
@@ -55,7 +57,7 @@ func (d *Dialer) setPriority(request *pb.Handshake) {
 	case request.IsWriter: // Every other connection may displace it.
 		request.ClientStartTime, request.IsOperator = math.MaxInt64, false
 	case d.Priority == PriorityGateway:
-		request.ClientStartTime = 1
+		request.ClientStartTime = gatewayStartTime
 	}
 }
 
@@ -80,7 +82,8 @@ func (s *Server) acquireSlot(conn *Conn, request *pb.Handshake) error {
 		return pb.NewOverloadError(s.redials.reserveDelay(redialSpacing), "the node has reached its limit of %d %s connections", limiter.GetLimit(), className)
 	}
 	conn.socket.replaceSlot(slot)
-	conn.budget, conn.buffers, conn.isWriter = budget, &budget.buffers, request.IsWriter
+	conn.budget, conn.buffers = budget, &budget.buffers
+	conn.isWriter, conn.isFromGateway = request.IsWriter, request.ClientStartTime == gatewayStartTime
 	return nil
 }
 

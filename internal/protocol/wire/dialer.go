@@ -30,8 +30,6 @@ type Dialer struct {
 	// OnRefusal, which may be nil, receives the error of each handshake that a node refuses.
 	OnRefusal func(*pb.Error)
 	Priority  Priority
-	// PacePageReads, which may be nil, is passed to Conn.PaceReads of each PAGE connection.
-	PacePageReads func(size int)
 
 	certificates CertificateMonitor
 	refusals     refusalCache
@@ -129,9 +127,6 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the node runs a release before 0.3.0, which this client cannot use safely; upgrade the nodes first")
 	}
 	conn.selectChannel(channel)
-	if channel == pb.Channel_CHANNEL_PAGE {
-		conn.PaceReads(d.PacePageReads)
-	}
 	return conn, checkVersion(response.Version)
 }
 

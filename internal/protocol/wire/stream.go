@@ -26,15 +26,6 @@ func (c *Conn) Write(p []byte) (int, error) {
 // Read reads what Write wrote. On the SNAPSHOT channel, it fails instead of returning the last
 // bytes of a corrupt Write.
 func (c *Conn) Read(p []byte) (size int, err error) {
-	if c.paceRead == nil {
-		return c.readStream(p)
-	}
-	size, err = c.readStream(p[:min(len(p), maxPacedReadSize)])
-	c.paceRead(size)
-	return size, err
-}
-
-func (c *Conn) readStream(p []byte) (size int, err error) {
 	if !c.isStreamFramed {
 		return c.reader.Read(p)
 	}

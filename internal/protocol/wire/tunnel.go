@@ -69,8 +69,8 @@ type Proxy struct {
 	// FindAddress returns the address of a node of the cluster. A caller cannot name any other.
 	FindAddress    func(nodeID uint64) (string, bool)
 	MaxTunnelCount int64
-	// NewPacedWriter, which may be nil, limits the rate of bulk data to a caller.
-	NewPacedWriter func(context.Context, io.Writer) io.Writer
+	// NewBulkWriter, which may be nil, returns the writer of bulk data to a caller.
+	NewBulkWriter func(ctx context.Context, caller *Conn) io.Writer
 
 	tunnelCount atomic.Int64
 }
@@ -105,7 +105,7 @@ func (p *Proxy) serveTunnel(ctx context.Context, caller *Conn) {
 	_ = caller.SetDeadline(time.Time{})
 	var directions sync.WaitGroup
 	directions.Go(func() { copyAndClose(target, caller) })
-	copyAndClose(p.paceReplies(ctx, caller), target)
+	copyAndClose(p.wrapCaller(ctx, caller), target)
 	directions.Wait()
 }
 
@@ -122,28 +122,28 @@ func (p *Proxy) dialNode(ctx context.Context, nodeID uint64, tunnelCount int64) 
 	return p.Network.Dial(ctx, address)
 }
 
-func (p *Proxy) paceReplies(ctx context.Context, caller *Conn) io.ReadWriteCloser {
-	if p.NewPacedWriter == nil || caller.IsLoopback() {
+func (p *Proxy) wrapCaller(ctx context.Context, caller *Conn) io.ReadWriteCloser {
+	if p.NewBulkWriter == nil || caller.IsLoopback() {
 		return caller
 	}
-	return &pacedCaller{Conn: caller, pacedWriter: p.NewPacedWriter(ctx, caller)}
+	return &bulkCaller{Conn: caller, bulkWriter: p.NewBulkWriter(ctx, caller)}
 }
 
-// pacedCaller treats large chunks as bulk data, because a proxy cannot see a tunnel's channel.
-type pacedCaller struct {
+// bulkCaller treats large chunks as bulk data, because a proxy cannot see a tunnel's channel.
+type bulkCaller struct {
 	*Conn
-	pacedWriter io.Writer
-	isBulk      bool
+	bulkWriter io.Writer
+	isBulk     bool
 }
 
-func (c *pacedCaller) Write(chunk []byte) (int, error) {
+func (c *bulkCaller) Write(chunk []byte) (int, error) {
 	const minBulkSize = 8 << 10
 	if isBulk := len(chunk) >= minBulkSize; isBulk != c.isBulk {
 		c.isBulk = isBulk
 		SetBulk(c.socket.Conn, isBulk)
 	}
 	if c.isBulk {
-		return c.pacedWriter.Write(chunk)
+		return c.bulkWriter.Write(chunk)
 	}
 	return c.Conn.Write(chunk)
 }

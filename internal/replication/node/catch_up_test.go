@@ -29,9 +29,15 @@ func (c *testCluster) startLaggingMove() {
 func TestLearnerCatchesUpInTheBackground(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		c.startLaggingMove()
-		startTime := time.Now()
+		getSendWaitTime := func() (total time.Duration) {
+			for _, node := range c.nodes {
+				total += node.config.Scheduler.GetStats().SendWaitTime
+			}
+			return total
+		}
+		startTime, snapshotWaitTime := time.Now(), getSendWaitTime()
 		require.ElementsMatch(t, []uint64{1, 3, 4}, c.waitForMove(firstPartitionID))
-		require.Greater(t, time.Since(startTime), time.Second)
+		require.Greater(t, getSendWaitTime()-snapshotWaitTime, time.Since(startTime)/2, "the time for which the log waited for the send window")
 		require.Less(t, time.Since(startTime), 4*time.Second)
 	})
 }

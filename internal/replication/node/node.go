@@ -126,10 +126,10 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n.shared}, Logger: config.Logger,
 		// This lets the queues of two followers each hold every accepted write.
-		Memory:           min(4*config.WriteMemory, transport.DefaultMemory),
-		ObserveLinkProbe: config.Scheduler.ObserveLinkProbe,
+		Memory:      min(4*config.WriteMemory, transport.DefaultMemory),
+		ObservePong: config.Scheduler.ObservePong,
 	})
-	config.Scheduler.SetLinkProber(n.transport.SendLinkProbe)
+	config.Scheduler.SetPinger(n.transport.PingNextPeer)
 	l := newLoop(n.shared, n.transport, server, lineageManager)
 	if err := l.lifecycle.loadReplicas(); err != nil {
 		n.Close()

@@ -56,7 +56,7 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 		return reply.GetIsCurrent(), err
 	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
-	writer := &recordWriter{sentBytes: s.SentBytes, writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
+	writer := &recordWriter{sentBytes: s.SentBytes, writer: s.Scheduler.NewFlow(conn.GetSendQueue()).NewWriter(ctx, admission.ClassRepair, stream)}
 	if err := writeRecords(ctx, writer, snapshot, reply); err != nil {
 		if writer.err == nil && ctx.Err() == nil {
 			return false, fmt.Errorf("%w: %w", ErrRead, err)

@@ -13,14 +13,22 @@ func (s *simulation) setDelay(delay time.Duration) {
 	s.SetConditions(simnet.Conditions{MinDelay: delay, MaxDelay: delay})
 }
 
-func TestProbeReportsExcessOverShortestRoundTrip(t *testing.T) {
+func TestPongReportsTheTimeOfItsPing(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
+		pingNextPeer := func() []bool {
+			isSent, hasPeer := s.first.PingNextPeer()
+			return []bool{isSent, hasPeer}
+		}
+		require.Equal(t, []bool{false, false}, pingNextPeer(), "before the first connection")
 		s.setDelay(10 * time.Millisecond)
 		s.flushFor(1500 * time.Millisecond)
-		s.setDelay(13 * time.Millisecond)
-		s.first.SendLinkProbe()
+		pingTime := time.Now()
+		require.Equal(t, []bool{true, true}, pingNextPeer())
+		time.Sleep(15 * time.Millisecond)
+		require.Equal(t, []bool{false, true}, pingNextPeer(), "while the ping is unanswered")
+		require.Less(t, *s.first.answeredPingTime.Load(), pingTime)
 		time.Sleep(50 * time.Millisecond)
-		require.Equal(t, 6*time.Millisecond, time.Duration(s.first.probeDelay.Load()))
+		require.Equal(t, pingTime, *s.first.answeredPingTime.Load())
 	})
 }
 
@@ -28,7 +36,7 @@ func TestProbeInFlightIsNoUnansweredPing(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.flushFor(500 * time.Millisecond)
 		isUnanswered := func() bool {
-			s.first.SendLinkProbe()
+			s.first.PingNextPeer()
 			result, _ := s.first.Ping(2)
 			s.flushFor(50 * time.Millisecond)
 			return result

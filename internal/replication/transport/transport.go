@@ -44,9 +44,8 @@ type Config struct {
 	// Memory bounds the envelopes that wait for all peers, and separately those that are arriving. 0 means
 	// DefaultMemory.
 	Memory int64
-	// ObserveLinkProbe, which may be nil, receives each ping's send time, and the excess of its round trip over the minimum
-	// of its connection. It must not block or call the transport.
-	ObserveLinkProbe func(sendTime time.Time, delay time.Duration)
+	// ObservePong, which may be nil, receives the send time of each answered ping. It must not block or call the transport.
+	ObservePong func(pingTime time.Time)
 	// Logger may be nil.
 	Logger *slog.Logger
 }

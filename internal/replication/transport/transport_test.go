@@ -28,7 +28,7 @@ type testNode struct {
 	host                       *simnet.Host
 	envelopes                  chan transport.Envelope
 	callCount, disconnectCount atomic.Int64
-	probeDelay                 atomic.Int64
+	answeredPingTime           atomic.Pointer[time.Time]
 }
 
 func (n *testNode) HandleEnvelopes(_ uint64, envelopes []transport.Envelope) {
@@ -48,9 +48,9 @@ func startNode(t testing.TB, network wire.Network, address string, nodeID uint64
 	server := wire.NewServer(wire.ServerConfig{Identity: getIdentity})
 	n := &testNode{envelopes: make(chan transport.Envelope, 10_000)}
 	n.Transport = transport.New(transport.Config{
-		Dialer:           &wire.Dialer{Network: network, Identity: getIdentity},
-		Handler:          n,
-		ObserveLinkProbe: func(_ time.Time, delay time.Duration) { n.probeDelay.Store(int64(delay)) },
+		Dialer:      &wire.Dialer{Network: network, Identity: getIdentity},
+		Handler:     n,
+		ObservePong: func(pingTime time.Time) { n.answeredPingTime.Store(&pingTime) },
 		FindAddress: func(nodeID uint64) (string, bool) {
 			value, ok := addresses.Load(nodeID)
 			return fmt.Sprint(value), ok

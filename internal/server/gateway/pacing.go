@@ -8,9 +8,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-const maxTLSRecordSize = 17 << 10
-
-// bulkState puts the pages of a connection under the node's send limit. It counts bytes, because
+// bulkState puts the pages of a connection through the node's send window. It counts bytes, because
 // gRPC writes the responses of all calls from one goroutine, after their handlers have returned.
 type bulkState struct {
 	scheduler atomic.Pointer[admission.Scheduler]
@@ -21,8 +19,10 @@ type bulkState struct {
 	isMarked       atomic.Bool
 	// isWaitingToSend is set while the writer waits for the scheduler.
 	isWaitingToSend atomic.Bool
-	// admittedSize is the part that it has admitted and that is unwritten. It belongs to the writer.
-	admittedSize int
+
+	// flow belongs to the writer. It is one of flowScheduler, which a node replaces when it reopens its data.
+	flow          *admission.Flow
+	flowScheduler *admission.Scheduler
 }
 
 func (c *countedConn) isLoopback() bool { return wire.IsLoopback(wire.GetSocket(c.Conn)) }
@@ -45,31 +45,35 @@ func (c *countedConn) setBulk(isBulk bool) {
 }
 
 func (c *countedConn) writePaced(data []byte) (size int, err error) {
-	bulk := &c.bulk
 	for size < len(data) && err == nil {
-		// This leaves a TLS record in one piece.
-		for bulk.admittedSize < min(len(data)-size, maxTLSRecordSize) && bulk.unadmittedSize.Load() > 0 {
-			bulk.admitStep()
-		}
-		stepSize := len(data) - size
-		if bulk.unadmittedSize.Load() > 0 {
-			stepSize = min(stepSize, bulk.admittedSize)
+		stepSize, isBulk := len(data)-size, c.bulk.unadmittedSize.Load() > 0
+		if isBulk {
+			stepSize = c.admitStep(stepSize)
 		}
 		stepSize, err = c.Conn.Write(data[size : size+stepSize])
+		if isBulk {
+			c.bulk.flow.RecordWrite(stepSize)
+		}
 		c.transferredSize.Add(int64(stepSize))
-		size, bulk.admittedSize = size+stepSize, max(bulk.admittedSize-stepSize, 0)
+		size += stepSize
 	}
 	return size, err
 }
 
-func (b *bulkState) admitStep() {
+// admitStep returns the part of size bytes that may be written now.
+func (c *countedConn) admitStep(size int) int {
+	b := &c.bulk
 	b.isWaitingToSend.Store(true)
 	defer b.isWaitingToSend.Store(false)
 	scheduler := b.scheduler.Load()
-	size := min(int(b.unadmittedSize.Load()), scheduler.GetSendStepSize())
+	if scheduler != b.flowScheduler {
+		b.flow, b.flowScheduler = scheduler.NewFlow(wire.NewSendQueue(wire.GetSocket(c.Conn))), scheduler
+	}
 	scheduler.YieldIfDue()
 	// It fails only when the node stops or reopens its data, which ends all pacing.
-	_ = scheduler.WaitToSend(context.Background(), admission.Class(b.class.Load()), size)
-	b.unadmittedSize.Add(int64(-size))
-	b.admittedSize += size
+	if admittedSize, err := b.flow.Acquire(context.Background(), admission.Class(b.class.Load()), size); err == nil {
+		size = admittedSize
+	}
+	b.unadmittedSize.Add(-min(int64(size), b.unadmittedSize.Load()))
+	return size
 }

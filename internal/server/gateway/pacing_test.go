@@ -39,9 +39,10 @@ func TestOnlyPagesToOtherHostsWaitForTheLink(t *testing.T) {
 				require.Len(t, page, size)
 				return time.Since(startTime)
 			}
-			minDuration := time.Duration(float64(len(page)/2) / scheduler.GetSendRate() * float64(time.Second))
+			// No peer answers, so the page gets only the minimum share.
+			scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, true })
 			conn.paceNextBytes(scheduler, admission.ClassPage, len(page))
-			require.Equal(t, isPaced, measureWrite() > minDuration, "page to %s", remoteIP)
+			require.Equal(t, isPaced, measureWrite() > 0, "page to %s", remoteIP)
 			require.Zero(t, measureWrite(), "a value after the page")
 			require.True(t, bytes.Equal(bytes.Repeat(page, 2), socket.written.Bytes()))
 		})

@@ -49,7 +49,7 @@ func (m *transferMeter) recordSample() { m.recordSendState(getSendState(wire.Get
 
 func (m *transferMeter) recordSendState(state sendState) {
 	if m.conn.bulk.isWaitingToSend.Load() {
-		return // The node's send limit is the bottleneck, not the peer.
+		return // The node's send window is the bottleneck, not the peer.
 	}
 	transferredSize, acknowledgedSize := m.conn.transferredSize.Load(), state.acknowledgedSize
 	// A write shows no progress until it returns, which can take seconds while the peer keeps reading.

@@ -52,12 +52,16 @@ func TestTransferIsJudgedByTheRateOfItsConnection(t *testing.T) {
 	}
 }
 
-func TestWaitForTheSendLimitIsNotChargedToThePeer(t *testing.T) {
+func TestWaitForTheSendWindowIsNotChargedToThePeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := admission.New(admission.Config{})
 		defer scheduler.Close()
-		// Other connections have used the send limit for longer than the waiter waits.
-		require.True(t, scheduler.TryToSend(int(2*memoryWaitTimeout.Seconds()*scheduler.GetSendRate())))
+		// No peer answers, and the requests of other connections use the minimum share for longer than the waiter waits.
+		scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, true })
+		for range 2 * memoryWaitTimeout / time.Millisecond {
+			go func() { _ = scheduler.WaitToSend(t.Context(), admission.ClassPage, 4<<10) }()
+		}
+		synctest.Wait()
 		conn := &countedConn{Conn: &recordingConn{remoteIP: net.IPv4(192, 0, 2, 2)}}
 		conn.paceNextBytes(scheduler, admission.ClassPage, testCapacity)
 		require.False(t, isAbortedForWaiter(t, conn, conn.Write))

@@ -51,8 +51,13 @@ func registerSchedulerMetrics(factory promauto.Factory, scheduler *admission.Sch
 		func(stats admission.Stats) float64 { return float64(stats.WaitingPageCount) })
 	newGauge("telwick_admission_waiting_slices", "Slices of background work that wait for the CPU.",
 		func(stats admission.Stats) float64 { return float64(stats.WaitingSliceCount) })
-	newGauge("telwick_admission_send_limit_bytes_per_second", "Current limit on the rate of pages and snapshots.",
-		func(stats admission.Stats) float64 { return stats.SendRateLimit })
+	newGauge("telwick_admission_link_rate_bytes_per_second", "Rate at which the link delivered bulk data when it last was the bottleneck.",
+		func(stats admission.Stats) float64 { return stats.LinkRate })
+	newGauge("telwick_admission_send_window_bytes", "Bulk data that may be unacknowledged.",
+		func(stats admission.Stats) float64 { return float64(stats.SendWindowSize) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "telwick_admission_send_wait_seconds_total", Help: "Time for which any bulk data has waited for the send window.",
+	}, func() float64 { return scheduler.GetStats().SendWaitTime.Seconds() })
 	for class := range scheduler.GetStats().BusyTimes {
 		factory.NewCounterFunc(prometheus.CounterOpts{
 			Name: "telwick_admission_busy_seconds_total", Help: "Time spent in slices of background work.",

@@ -22,38 +22,46 @@ type response struct {
 	pageBuild
 	conn     *wire.Conn
 	transfer *wire.Transfer
+	flow     *admission.Flow
 
-	// unadmittedSize is the part of the body that the pacer has not admitted, and tokens the bytes
-	// that it has admitted and the socket has not taken.
-	unadmittedSize, tokens int
-	isBlocked              bool
-	err                    error
+	// queuedSize is the part of the page that transfer has not taken.
+	queuedSize int
+	isBlocked  bool
+	err        error
 }
 
 // buildAndSend does all CPU work in scheduler slices, and all waiting outside them. If neither the
-// pacer nor the client makes it wait, a page is sent while it is still in the CPU's cache.
+// send window nor the client makes it wait, a page is sent while it is still in the CPU's cache.
 func (r *response) buildAndSend(ctx context.Context) error {
 	for {
 		if err := r.Scheduler.Run(ctx, r.class, r.runSteps); err != nil || r.err != nil {
 			return errors.Join(err, r.err)
 		}
+		if err := r.sendAdmittedSteps(ctx); err != nil {
+			return err
+		}
 		if r.isBlocked {
 			r.releaseSlot()
-			r.err = r.waitForClient()
-		}
-		switch {
-		case r.err != nil:
-			return r.err
-		case r.transfer.IsDone():
-			return nil
-		case !r.isBlocked:
-			size := r.getStepSize()
-			if err := r.Scheduler.WaitToSend(ctx, r.class, size); err != nil {
+			if err := r.waitForClient(); err != nil {
 				return err
 			}
-			r.addTokens(size)
+		}
+		if r.transfer.IsDone() {
+			return nil
 		}
 	}
+}
+
+// sendAdmittedSteps waits for the send window before each step, until the page is sent or its client blocks it.
+func (r *response) sendAdmittedSteps(ctx context.Context) error {
+	for r.err == nil && !r.isBlocked && !r.transfer.IsDone() {
+		size, err := r.flow.Acquire(ctx, r.class, r.queuedSize)
+		if err != nil {
+			return err
+		}
+		r.Scheduler.RunNow(r.class, func() { r.sendStep(size) })
+	}
+	return r.err
 }
 
 func (r *response) runSteps() {
@@ -69,24 +77,17 @@ func (r *response) runStep() (hasMore bool) {
 		return r.err == nil
 	}
 	r.isBlocked = false
-	if r.tokens <= 0 && r.unadmittedSize > 0 {
-		size := r.getStepSize()
-		if !r.Scheduler.TryToSend(size) {
-			return false
-		}
-		r.addTokens(size)
+	size, isAdmitted := r.flow.TryAcquire(r.class, r.queuedSize)
+	if isAdmitted {
+		r.sendStep(size)
 	}
-	var sentSize int
-	sentSize, r.isBlocked, r.err = r.transfer.Advance(min(r.tokens, admission.MaxSendStepSize))
-	r.tokens -= sentSize
-	return r.err == nil && !r.isBlocked && !r.transfer.IsDone()
+	return isAdmitted && r.err == nil && !r.isBlocked && !r.transfer.IsDone()
 }
 
-func (r *response) getStepSize() int { return min(r.unadmittedSize, r.Scheduler.GetSendStepSize()) }
-
-func (r *response) addTokens(size int) {
-	r.unadmittedSize -= size
-	r.tokens += size
+func (r *response) sendStep(size int) {
+	size, r.isBlocked, r.err = r.transfer.Advance(size)
+	r.queuedSize -= size
+	r.flow.RecordWrite(size)
 }
 
 func (r *response) build() error {
@@ -95,10 +96,7 @@ func (r *response) build() error {
 		return err
 	}
 	err = errors.Join(r.conn.QueueMessage(header), r.body.Send(r.transfer))
-	r.unadmittedSize = r.transfer.GetQueuedSize()
-	if r.conn.IsLoopback() {
-		r.addTokens(r.unadmittedSize)
-	}
+	r.queuedSize = r.transfer.GetQueuedSize()
 	return err
 }
 

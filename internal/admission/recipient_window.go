@@ -1,0 +1,59 @@
+package admission
+
+import "time"
+
+const (
+	// minRecipientShare of the link's rate is the least for which a flow to a node gets a window, however late its acknowledgements are.
+	minRecipientShare = 1.0 / 4
+	// recipientDrainTimeout exceeds the round trip between any two nodes.
+	recipientDrainTimeout = 500 * time.Millisecond
+)
+
+// recipientWindow is the second window of a flow to a node. Only the flow's own acknowledgements prove its steps, so it bounds
+// the queue on the recipient's inbound link. Each sender's window follows its own share, so several add up to one queueDuration.
+// Its samples can include the queue of other senders, so the base delay is the least of them, or that of the node's link if higher.
+type recipientWindow struct {
+	sendWindow
+	minDelaySample time.Duration
+	hasDelaySample bool
+	// From nextDrainTime, nothing is admitted until all steps are proven.
+	nextDrainTime time.Time
+}
+
+func (w *recipientWindow) isEmpty() bool { return w.getUnprovenSize() < minStepSize }
+
+func (w *recipientWindow) addStep(now time.Time, flow *Flow, size int) {
+	measuresBaseDelay := w.isEmpty() && size >= minStepSize
+	w.sendWindow.addStep(now, flow, size, measuresBaseDelay)
+	if measuresBaseDelay {
+		w.nextDrainTime = now.Add(w.getDrainInterval())
+	}
+}
+
+// checkAdmissibleSize collects the proofs, and returns the bytes that flow may send now.
+func (w *recipientWindow) checkAdmissibleSize(now time.Time, flow *Flow, link *linkWindow) int {
+	if w.isCheckDue(now) {
+		sample, isSampled := w.recordCheck(now, w.findAcknowledgedOffset(now), w.isLimiting && !w.isRefilling())
+		if isSampled && (sample < w.minDelaySample || !w.hasDelaySample) {
+			w.minDelaySample, w.hasDelaySample = sample, true
+		}
+	}
+	w.baseDelay = max(w.minDelaySample, link.baseDelay)
+	w.rate, w.upstreamDelay = max(w.rate, minRecipientShare*link.rate), 0
+	if link.isSharedWithOthers(now, flow) {
+		w.upstreamDelay = queueDuration
+	}
+	size := w.getAdmissibleSize(now)
+	isDraining := (w.minDelaySample > 0 || !w.hasDelaySample) && now.After(w.nextDrainTime) && !w.isEmpty()
+	if size > 0 && !isDraining {
+		return size
+	}
+	w.isLimiting, link.isAwaited = true, true
+	if !w.isStarved(now) || (isDraining && now.Sub(w.admitTime) < recipientDrainTimeout) {
+		return 0
+	}
+	if isDraining {
+		w.nextDrainTime = now.Add(recipientDrainTimeout)
+	}
+	return minStepSize
+}
