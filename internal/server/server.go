@@ -30,6 +30,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
@@ -57,6 +58,7 @@ type server struct {
 	connections          *connlimit.Set
 	descriptorLimit      int
 	serverTLS, clientTLS *tls.Config
+	handshakes           *wire.HandshakeGate
 	directory            *dataDirectory
 	disk                 *diskmonitor.Monitor
 	gateway              *gateway.Gateway
@@ -75,6 +77,7 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	config.setDefaults()
 	s := &server{config: config, memory: planMemory(config.Memory), unstoredMarkers: map[uint64]*lineage.Marker{}}
+	s.handshakes = wire.NewHandshakeGate(s.yieldIfDue)
 	if err := s.loadConfig(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
@@ -267,3 +270,9 @@ func (s *server) checkReadiness() error {
 }
 
 func (s *server) isReady() bool { return s.checkReadiness() == nil }
+
+func (s *server) yieldIfDue() {
+	if i := s.instance.Load(); i != nil {
+		i.scheduler.YieldIfDue()
+	}
+}

@@ -30,6 +30,8 @@ type ServerConfig struct {
 	// AdmitPeer decides on each connection from a node, after every other check.
 	AdmitPeer AdmitFunc
 	Logger    *slog.Logger
+	// HandshakeGate makes the TLS handshakes of clients yield.
+	HandshakeGate *HandshakeGate
 	// Connections bounds the connections.
 	Connections *connlimit.Set
 	// CallMemory bounds the bytes of large requests that are arriving, those in handlers, and those of
@@ -80,7 +82,7 @@ func NewServer(config ServerConfig) *Server {
 	for _, budget := range []*callBudget{&s.clientBudget, &s.reservedBudget} {
 		budget.limit, budget.buffers.totalSize = config.CallMemory, config.CallMemory/2
 	}
-	s.tlsAdmission = &tlsAdmission{config: config.TLS, limits: config.Connections, fullRedials: &s.redials}
+	s.tlsAdmission = &tlsAdmission{config: config.TLS, limits: config.Connections, gate: config.HandshakeGate, fullRedials: &s.redials}
 	s.certificates.Logger = config.Logger
 	s.grpc = newGRPCListener(s.ctx)
 	s.HandleChannel(pb.Channel_CHANNEL_CALL, RoleRead, s.serveCalls)

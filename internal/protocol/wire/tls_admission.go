@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -61,6 +62,8 @@ func decodeEarlyRefusal(err error) error {
 type tlsAdmission struct {
 	config *tls.Config
 	limits *connlimit.Set
+	// gate may be nil.
+	gate *HandshakeGate
 	// fullRedials is for clients that would get no connection, and busyRedials for those that only have
 	// to wait for other handshakes.
 	fullRedials          *redialSchedule
@@ -71,19 +74,24 @@ type tlsAdmission struct {
 func (a *tlsAdmission) runHandshake(stream *socket) (*tls.Conn, error) {
 	var countedHandshakes int64
 	defer func() { a.clientHandshakeCount.Add(-countedHandshakes) }()
-	secure := tls.Server(stream, &tls.Config{
+	gated := a.gate.Wrap(stream)
+	defer gated.End()
+	secure := tls.Server(gated, &tls.Config{
 		SessionTicketsDisabled: true,
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			startTime, isClient := parseStartTime(hello.SupportedProtos)
-			if !isClient {
-				return a.getConfig(hello)
+			if isClient {
+				if delay := a.admitClient(startTime); delay > 0 {
+					_, _ = stream.Write(append([]byte(earlyRefusalPrefix), byte(delay/earlyRefusalUnit+1)))
+					return nil, errRefusedEarly
+				}
+				countedHandshakes++
 			}
-			delay := a.admitClient(startTime)
-			if delay > 0 {
-				_, _ = stream.Write(append([]byte(earlyRefusalPrefix), byte(delay/earlyRefusalUnit+1)))
-				return nil, errRefusedEarly
+			// Nodes, gateways and operators offer this protocol without a start time, and do not wait behind clients.
+			if isClient || !slices.Contains(hello.SupportedProtos, applicationProtocol) {
+				gated.Begin()
+				gated.enter()
 			}
-			countedHandshakes++
 			return a.getConfig(hello)
 		},
 	})
