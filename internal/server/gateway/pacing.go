@@ -23,6 +23,8 @@ type bulkState struct {
 	// flow belongs to the writer. It is one of flowScheduler, which a node replaces when it reopens its data.
 	flow          *admission.Flow
 	flowScheduler *admission.Scheduler
+	// hasSendState is set if TCP reports the progress of a write that has not returned.
+	hasSendState bool
 }
 
 func (c *countedConn) isLoopback() bool { return wire.IsLoopback(wire.GetSocket(c.Conn)) }
@@ -67,7 +69,11 @@ func (c *countedConn) admitStep(size int) int {
 	defer b.isWaitingToSend.Store(false)
 	scheduler := b.scheduler.Load()
 	if scheduler != b.flowScheduler {
-		b.flow, b.flowScheduler = scheduler.NewFlow(wire.NewSendQueue(wire.GetSocket(c.Conn))), scheduler
+		socket := wire.GetSocket(c.Conn)
+		b.flow, b.flowScheduler, b.hasSendState = scheduler.NewFlow(wire.NewSendQueue(socket)), scheduler, getSendState(socket).isKnown
+	}
+	if !b.hasSendState {
+		size = min(size, minTransferRate) // A transferMeter sees progress only between writes.
 	}
 	scheduler.YieldIfDue()
 	// It fails only when the node stops or reopens its data, which ends all pacing.

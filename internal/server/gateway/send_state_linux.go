@@ -29,5 +29,5 @@ func getSendState(socket net.Conn) (state sendState) {
 
 func decodeSendState(info *unix.TCPInfo) sendState {
 	isWindowOpen := uint64(info.Snd_wnd) >= uint64(info.Unacked+1)*uint64(info.Snd_mss)
-	return sendState{acknowledgedSize: int64(info.Bytes_acked), isCongested: info.Ca_state == tcpStateCWR && info.Notsent_bytes > 0 && isWindowOpen}
+	return sendState{isKnown: true, acknowledgedSize: int64(info.Bytes_acked), isCongested: info.Ca_state == tcpStateCWR && info.Notsent_bytes > 0 && isWindowOpen}
 }

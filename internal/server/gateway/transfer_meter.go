@@ -17,6 +17,7 @@ const (
 
 // sendState is what TCP reports about the output of a connection.
 type sendState struct {
+	isKnown          bool
 	acknowledgedSize int64
 	// isCongested is set while this host holds back bytes that fit the peer's receive window, because a queue is full.
 	isCongested bool
