@@ -8,8 +8,12 @@ import (
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
-// maxDelayedSize bounds the committed entries that a follower leaves to the next tick.
-const maxDelayedSize = 64 << 10
+const (
+	// maxDelayedSize bounds the committed entries that a follower leaves to the next tick.
+	maxDelayedSize = 64 << 10
+	// applySliceSize is enough to pay for a pass of the state machine.
+	applySliceSize = 16 << 10
+)
 
 // applyQueue holds the entries that are committed and not applied. Raft bounds it by maxApplySize.
 type applyQueue struct {

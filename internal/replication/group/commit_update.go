@@ -10,7 +10,7 @@ const (
 	// commitUpdateTicks leaves one whole tick for an append to replace the update.
 	commitUpdateTicks = 2
 	// maxWithheldSize bounds the entries whose commit a follower learns of at once.
-	maxWithheldSize = maxDelayedSize / 2
+	maxWithheldSize = applySliceSize
 )
 
 // commitUpdate is the commit index that a follower has not been sent.

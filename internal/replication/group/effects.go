@@ -29,6 +29,8 @@ type Requests struct {
 	Hedge Hedge
 	// NeedsAdvance asks for Advance. Delaying it batches the inputs in between.
 	NeedsAdvance bool
+	// HasDelayedApply suggests a call of RequestApply when the caller is idle. Otherwise more entries apply at once, by the next tick.
+	HasDelayedApply bool
 	// These ask for AdmitProposal and AdmitApply, at the rate that the store permits.
 	NeedsProposalAdmission, NeedsApplyAdmission bool
 }

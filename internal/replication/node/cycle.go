@@ -88,6 +88,8 @@ type cycle struct {
 	resumeTime time.Time
 }
 
+func (c *cycle) isScheduled() bool { return !c.startTime.IsZero() && c.period > 0 }
+
 func (c *cycle) getSkewTolerance() time.Duration { return c.period / skewDivisor }
 
 // schedule sets the first start that is at least minDelay ahead. The result is monotonic, so a step of wallTime delays nothing.
@@ -105,14 +107,14 @@ func (c *cycle) isDue(now time.Time) bool {
 	return !c.startTime.IsZero() && !now.Before(c.startTime)
 }
 
-// findIdleTime returns the first time from earliest on at which work of up to duration delays no cycle's writes.
-// That is the second half of a cycle, or at least the instant in its middle.
-func (c *cycle) findIdleTime(earliest time.Time, duration time.Duration) time.Time {
-	if c.startTime.IsZero() || c.period == 0 {
+// findIdleTime returns the first time from earliest on at which a slice of other work delays no cycle's writes.
+// That is the second half of a cycle, but for the time of a slice.
+func (c *cycle) findIdleTime(earliest time.Time) time.Time {
+	if !c.isScheduled() {
 		return earliest
 	}
 	sinceMiddle := (earliest.Sub(c.startTime.Add(c.period/2))%c.period + c.period) % c.period
-	if sinceMiddle <= max(c.period/2-duration, 0) {
+	if sinceMiddle <= max(c.period/2-maxSliceDuration, c.period/4) {
 		return earliest
 	}
 	return earliest.Add(c.period - sinceMiddle)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	testPeriod      = 4900 * time.Microsecond
+	testPeriod      = 4920 * time.Microsecond
 	testSyncTime    = 300 * time.Microsecond
 	testLinkDelay   = 100 * time.Microsecond
 	testHedgeMargin = 1500 * time.Microsecond
@@ -36,6 +37,7 @@ type cycleCluster struct {
 	clockOffsets [4]atomic.Int64
 	// ledKeys holds, by node, a key of each partition that it leads.
 	ledKeys [4][]string
+	value   string
 }
 
 func runCycleCluster(t *testing.T, test func(t *testing.T, c *cycleCluster)) {
@@ -87,7 +89,7 @@ func (c *cycleCluster) assignLeader(partition *pb.Descriptor, nodeID uint64) {
 }
 
 func (c *cycleCluster) timePut(nodeID uint64, key string, isSequential bool) time.Duration {
-	request, startTime := c.newPut(key, "value"), time.Now()
+	request, startTime := c.newPut(key, c.value), time.Now()
 	request.PartitionId = c.nodes[nodeID].routes.local.Locate(position.OfKey([]byte(key))).Partition.PartitionId
 	request.IsSequential = isSequential
 	_, err := wire.MethodWrite.Call(c.t.Context(), c.pool, c.getTarget(nodeID), request)
@@ -212,5 +214,27 @@ func TestDisksThatAreAllSlowCauseNoHedge(t *testing.T) {
 		for _, node := range c.nodes {
 			assert.Zero(t, testutil.ToFloat64(node.metrics.hedges))
 		}
+	})
+}
+
+func TestFullBatchesCommitInTheSecondHalfOfACycle(t *testing.T) {
+	runCycleCluster(t, func(t *testing.T, c *cycleCluster) {
+		c.value = strings.Repeat("v", 1000)
+		c.sendIndependentPuts(300*time.Millisecond, 1, 2, 3)
+		var load sync.WaitGroup
+		load.Go(func() { c.sendIndependentPuts(300*time.Millisecond, 1, 2, 3) })
+		countFullBatches := func(phase time.Duration) int {
+			time.Sleep((phase - time.Duration(time.Now().UnixNano())%testPeriod + testPeriod) % testPeriod)
+			return len(queryReplicas(c.nodes[1].executor, func(_ *loop, r *replica) (*replica, bool) {
+				return r, !r.apply.isOnWorker && r.apply.applier.GetPendingSize() >= maxPendingBatchSize
+			}))
+		}
+		deferredCount := 0
+		for range 50 {
+			deferredCount += countFullBatches(testPeriod * 4 / 10)
+			assert.Zero(t, countFullBatches(testPeriod*95/100))
+		}
+		assert.Greater(t, deferredCount, 5)
+		load.Wait()
 	})
 }

@@ -12,6 +12,9 @@ import (
 // It may need two, because one that is running does not cover a new append.
 const hedgeMarginShare = 0.15
 
+// A loop that is itself late by over hedgeGraceTime waits as long again, because the answer may be unread.
+const hedgeGraceTime = 200 * time.Microsecond
+
 // hedgeQueue holds the writes and read barriers that depend on active followers, oldest first. The loop owns it.
 type hedgeQueue struct {
 	margin time.Duration
@@ -26,6 +29,7 @@ type pendingHedge struct {
 	hedge   group.Hedge
 	// dueTime is not set in hedgeQueue.unsynced.
 	startTime, dueTime time.Time
+	isPostponed        bool
 }
 
 func (p *pendingHedge) isPending() bool {
@@ -38,10 +42,10 @@ func (q *hedgeQueue) setTarget(target time.Duration) {
 
 func (q *hedgeQueue) add(r *replica, hedge group.Hedge, now time.Time) {
 	if hedge.Index != 0 {
-		q.unsynced = append(q.unsynced, pendingHedge{r, group.Hedge{Index: hedge.Index}, now, time.Time{}})
+		q.unsynced = append(q.unsynced, pendingHedge{replica: r, hedge: group.Hedge{Index: hedge.Index}, startTime: now})
 	}
 	if hedge.ReadRequestID != 0 {
-		q.reads = append(q.reads, pendingHedge{r, group.Hedge{ReadRequestID: hedge.ReadRequestID}, now, now.Add(2 * q.margin)})
+		q.reads = append(q.reads, pendingHedge{replica: r, hedge: group.Hedge{ReadRequestID: hedge.ReadRequestID}, startTime: now, dueTime: now.Add(2 * q.margin)})
 	}
 }
 
@@ -100,6 +104,9 @@ func (l *loop) runDueHedges(queue *[]pendingHedge, now time.Time) (dueTime time.
 		if !pending.isPending() {
 			l.hedges.observeAnswers(pending, now)
 			continue
+		}
+		if !pending.isPostponed && now.Sub(pending.dueTime) > hedgeGraceTime {
+			pending.dueTime, pending.isPostponed = now.Add(hedgeGraceTime), true
 		}
 		if now.Before(pending.dueTime) {
 			dueTime = pending.dueTime

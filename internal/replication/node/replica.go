@@ -57,6 +57,7 @@ type replica struct {
 	state            replicaState
 	stateTick        uint64
 	isDirty          bool
+	hasIdleWork      bool
 	isRunningEffects bool
 	// outOfServiceReason is empty until the replica is corrupt or quarantined.
 	outOfServiceReason string

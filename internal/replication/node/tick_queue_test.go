@@ -51,7 +51,7 @@ func TestSlowTicksRunInSlicesAndEndWithinTheInterval(t *testing.T) {
 				totalCount++
 				time.Sleep(tickDuration)
 			})
-			require.Equal(t, maxTickSliceDuration, time.Since(sliceTime))
+			require.Equal(t, maxSliceDuration, time.Since(sliceTime))
 		}
 		require.Equal(t, replicaCount, totalCount)
 		require.Greater(t, time.Since(startTime), maxTickSpread)

@@ -9,7 +9,7 @@ const writerBacklogPause = time.Second
 // updateWriterDeferral leaves the input of writer connections in their sockets while a cycle is scheduled.
 func (l *loop) updateWriterDeferral(now time.Time) {
 	c := &l.cycle
-	isDeferred := !c.startTime.IsZero() && c.period > 0 && !now.Before(c.resumeTime)
+	isDeferred := c.isScheduled() && !now.Before(c.resumeTime)
 	if isDeferred == !c.readTime.IsZero() {
 		return
 	}
