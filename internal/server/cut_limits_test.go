@@ -188,9 +188,12 @@ func TestCutNeverMakesAPutFail(t *testing.T) {
 		c.putRandomValues(dataSize / 10)
 		time.Sleep(time.Minute)
 		require.Equal(t, expected, c.readCut(cut.ID))
-		node := c.GetStatusAfter(0).Nodes[0]
-		require.Positive(t, node.PinnedBytes)
-		require.InDelta(t, c.readMetric(c.Nodes[0], "telwick_disk_free_bytes")+float64(node.PinnedBytes), node.DiskFreeBytes, 100_000)
+		var pinnedBytes int64 // Whether one node has replaced a file of the cut depends on the time of its last rewrite.
+		for _, node := range c.GetStatusAfter(0).Nodes {
+			pinnedBytes += int64(node.PinnedBytes)
+			require.InDelta(t, c.readMetric(c.Nodes[node.ID-1], "telwick_disk_free_bytes")+float64(node.PinnedBytes), node.DiskFreeBytes, 100_000)
+		}
+		require.Greater(t, pinnedBytes, int64(300_000))
 
 		c.putRandomValues(dataSize)
 		time.Sleep(time.Minute)
