@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxCachedTables take about 20 MiB.
+	// maxCachedTables take at most about 20 MiB.
 	maxCachedTables = 256
 	// maxOfferedTables keeps a request with the longest keys within the server's limit.
 	maxOfferedTables = 3
@@ -19,7 +19,7 @@ const (
 // Correctness does not depend on its contents. It is safe for concurrent use.
 type symbolTableCache struct {
 	mutex sync.Mutex
-	// entries is ordered from the least to the most recently used.
+	// entries is ordered from the least to the most recently used. Entries with one table ID have the same table.
 	entries []nodeTable
 }
 
@@ -28,7 +28,8 @@ type nodeTable struct {
 	table   *symbols.Table
 }
 
-// listRecent returns the tables of the last pages from the node at address.
+// listRecent returns the tables of the last pages from the node at address, and the last one from any node,
+// because the nodes of a cluster converge on one table.
 func (c *symbolTableCache) listRecent(address string) (tables []*symbols.Table) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -36,6 +37,9 @@ func (c *symbolTableCache) listRecent(address string) (tables []*symbols.Table) 
 		if entry.address == address && len(tables) < maxOfferedTables {
 			tables = append(tables, entry.table)
 		}
+	}
+	if last := len(c.entries) - 1; last >= 0 && len(tables) < maxOfferedTables && !slices.Contains(tables, c.entries[last].table) {
+		tables = append(tables, c.entries[last].table)
 	}
 	return tables
 }
@@ -47,11 +51,17 @@ func (c *symbolTableCache) add(address string, table *symbols.Table) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.entries, func(entry nodeTable) bool { return entry.table.ID() == table.ID() && entry.address == address })
-	if index >= 0 {
+	hasSameID := func(entry nodeTable) bool { return entry.table.ID() == table.ID() }
+	if index := slices.IndexFunc(c.entries, hasSameID); index >= 0 {
 		table = table.Extend(c.entries[index].table)
-		c.entries = slices.Delete(c.entries, index, index+1)
-	} else if len(c.entries) == maxCachedTables {
+	}
+	for i := range c.entries {
+		if hasSameID(c.entries[i]) {
+			c.entries[i].table = table
+		}
+	}
+	c.entries = slices.DeleteFunc(c.entries, func(entry nodeTable) bool { return entry == nodeTable{address, table} })
+	if len(c.entries) == maxCachedTables {
 		c.entries = slices.Delete(c.entries, 0, 1)
 	}
 	c.entries = append(c.entries, nodeTable{address: address, table: table})
