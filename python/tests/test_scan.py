@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 from itertools import islice
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 
@@ -33,6 +34,19 @@ def test_scan_returns_each_key_of_a_prefix(client: telwick.Client, prefix: bytes
     assert_each_record_once(client.scan(prefix), prefix)
     pages = client.scan_pages(client.start_scan(prefix, segment_count=7), worker_count=3, limit=50)
     assert_each_record_once((record for page in pages for record in page.records), prefix)
+
+
+def count_listings(cluster: Cluster) -> int:
+    texts = (urlopen(f"http://{endpoint.removeprefix('http://')}/metrics").read().decode() for endpoint in cluster.endpoints)
+    return sum(int(count) for text in texts for count in re.findall(r"^telwick_listings_total (\d+)$", text, re.MULTILINE))
+
+
+def test_scan_of_a_small_tag_is_a_listing(cluster: Cluster, client: telwick.Client) -> None:
+    client.write_batch(make_records(b"{user}", 50))
+    previous_count = count_listings(cluster)
+    for _ in range(5):  # A node counts a page only after its last byte.
+        assert len(list(client.scan(b"{user}"))) == 50
+    assert count_listings(cluster) > previous_count
 
 
 def test_scan_resumes_after_the_last_acknowledged_page(cluster: Cluster, client: telwick.Client) -> None:

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,6 +73,9 @@ func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 	}
 	putPhotos(500, 2)
 	requireRecords(released)
+	keys, err := testcluster.ParseRecords(released.requireSuccess(t, cluster, "scan", "--keys-only").stdout)
+	require.NoError(t, err)
+	require.Equal(t, testcluster.SortKeys(slices.Collect(maps.Keys(expected))), testcluster.ListKeys(keys))
 	current.requireSuccess(t, cluster, "partition", "move", fmt.Sprint(partition.ID), "--from",
 		fmt.Sprint(partition.Replicas[0]), "--to", fmt.Sprint(releaseNodeID))
 	current.requireSuccess(t, cluster, "cluster", "check")
