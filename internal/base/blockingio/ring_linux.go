@@ -58,7 +58,6 @@ type completion struct {
 type ring struct {
 	isBusy atomic.Bool
 	conn   syscall.RawConn
-	fd     int
 	// The kernel shares the memory of the next fields.
 	submission                     *submission
 	submissionHead, submissionTail *atomic.Uint32
@@ -72,32 +71,21 @@ type ring struct {
 
 // getRing returns the process's ring, or nil if the kernel or a seccomp profile refuses it.
 var getRing = sync.OnceValue(func() *ring {
-	r, _ := newRing(true)
+	r, _ := newRing()
 	return r
 })
 
 // submitterThreadID is the thread that has submitted the write in flight, or 0.
 var submitterThreadID atomic.Int64
 
-// Suspend, unless nil, is how a write waits for LoopRing, which only the event loop polls.
-var Suspend func()
-
-// GetLoopRing returns the descriptor of that ring.
-func GetLoopRing() int { return getLoopRing().fd }
-
-var getLoopRing = sync.OnceValue(func() *ring {
-	r, _ := newRing(false)
-	return r
-})
-
-func newRing(isPolled bool) (*ring, error) {
+func newRing() (*ring, error) {
 	var parameters ringParameters
 	fd, _, errno := syscall.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&parameters)), 0)
 	if errno != 0 {
 		return nil, errno
 	}
 	// The runtime polls only a descriptor that does not block.
-	err := unix.SetNonblock(int(fd), isPolled)
+	err := unix.SetNonblock(int(fd), true)
 	file := os.NewFile(fd, "io_uring")
 	if err != nil || parameters.features&featureNativeWorkers == 0 {
 		return nil, errors.Join(errors.ErrUnsupported, file.Close())
@@ -115,7 +103,7 @@ func newRing(isPolled bool) (*ring, error) {
 		completionHead: getWord(parameters.completionOffsets.head), completionTail: getWord(parameters.completionOffsets.tail),
 		completions: unsafe.Slice((*completion)(unsafe.Pointer(&queues[parameters.completionOffsets.entries])), parameters.completionCount),
 	}
-	r.advance, r.fd = r.advanceWrite, int(fd)
+	r.advance = r.advanceWrite
 	r.conn, err = file.SyscallConn()
 	return r, err
 }
@@ -128,9 +116,6 @@ func HasRing() bool { return getRing() != nil }
 // the write in another way.
 func TryWriteDirect(fd uintptr, data []byte, offset int64) (isDone bool, err error) {
 	r := getRing()
-	if Suspend != nil {
-		r = getLoopRing()
-	}
 	if r == nil || !r.isBusy.CompareAndSwap(false, true) {
 		return false, nil
 	}
@@ -138,11 +123,7 @@ func TryWriteDirect(fd uintptr, data []byte, offset int64) (isDone bool, err err
 	*r.submission = submission{opcode: opcodeWrite, fd: int32(fd), offset: uint64(offset),
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint32(len(data)), flags: unix.RWF_DSYNC | unix.RWF_NOWAIT}
 	r.isSubmitted = false
-	if Suspend != nil {
-		for !r.advanceWrite(uintptr(r.fd)) {
-			Suspend()
-		}
-	} else if err := r.conn.Read(r.advance); err != nil {
+	if err := r.conn.Read(r.advance); err != nil {
 		return true, err // The write may be in flight, so the ring stays busy.
 	}
 	runtime.KeepAlive(data)

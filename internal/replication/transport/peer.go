@@ -172,7 +172,6 @@ func (p *peer) finishFailedDial(err error) {
 func (p *peer) serve(conn *wire.Conn, direction direction) {
 	t := p.transport
 	defer context.AfterFunc(t.ctx, func() { _ = conn.Close() })()
-	conn.DetachForLoop()
 	s := newStream(p, conn)
 
 	p.mu.Lock()
@@ -191,7 +190,7 @@ func (p *peer) serve(conn *wire.Conn, direction direction) {
 	p.mu.Unlock()
 	first.sender.Flush()
 
-	err := conn.ReadPeerFrames(s)
+	err := conn.ReadFrames(s)
 	conn.ReleaseAdmission()
 	s.assembler.discardAll()
 	err = cmp.Or(s.admissionErr, err)
