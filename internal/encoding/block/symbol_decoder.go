@@ -39,6 +39,22 @@ func parseSize(data []byte, offset int) (size uint32, nextOffset int) {
 	return 0, len(data) + 1
 }
 
+// parseSizes is parseSize for the four sizes of an entry.
+func parseSizes(data []byte, offset int) (keyField, storedKeySize, valueSize, storedValueSize uint32, nextOffset int) {
+	// One load covers the usual entry: sizes of one byte for the key, and of two for the value.
+	const continuationBits, usualBits, usualSize = 0x808080808080, 0x008000800000, 6
+	if offset+8 <= len(data) {
+		if word := binary.LittleEndian.Uint64(data[offset:]); word&continuationBits == usualBits {
+			return uint32(uint8(word)), uint32(uint8(word >> 8)), uint32(word>>16&0x7f | word>>17&0x3f80), uint32(word>>32&0x7f | word>>33&0x3f80), offset + usualSize
+		}
+	}
+	keyField, offset = parseSize(data, offset)
+	storedKeySize, offset = parseSize(data, offset)
+	valueSize, offset = parseSize(data, offset)
+	storedValueSize, offset = parseSize(data, offset)
+	return keyField, storedKeySize, valueSize, storedValueSize, offset
+}
+
 // parseEntries sets d.entries, with a last one that holds the totals.
 func (d *Decoder) parseEntries(data []byte) error {
 	h := &d.header
@@ -57,10 +73,7 @@ func (d *Decoder) parseEntries(data []byte) error {
 			break
 		}
 		version, versionSize := binary.Uvarint(keys[offset:])
-		keyField, next := parseSize(keys, offset+max(versionSize, 0))
-		storedKeySize, next := parseSize(keys, next)
-		valueSize, next := parseSize(keys, next)
-		storedValueSize, next := parseSize(keys, next)
+		keyField, storedKeySize, valueSize, storedValueSize, next := parseSizes(keys, offset+max(versionSize, 0))
 		next += int(keyField&1) * hashSize
 		e.version, e.keyOffset, e.hasHash = version, uint32(next), keyField&1 != 0
 		offset, valueOffset = next+int(storedKeySize), valueOffset+int(storedValueSize)
