@@ -32,6 +32,31 @@ func (d *Decoder) searchRecords(first, limit int, compareKey func(hash uint64, k
 	return first + index, isFound, err
 }
 
+// maxInterpolationCount bounds the probes that an uneven block, such as one of large tags, can waste.
+const maxInterpolationCount = 4
+
+// interpolateRow is SearchRow in fewer probes, if the hashes of the records in [first, limit) are spread evenly from
+// minHash to maxHash. Other bounds only make it slower.
+func (d *Decoder) interpolateRow(first, limit int, row *Row, minHash, maxHash uint64) (index int, isFound bool, err error) {
+	for arenaSize, count := len(d.arena), 0; count < maxInterpolationCount && first < limit && minHash <= row.Hash && row.Hash < maxHash; count++ {
+		index = min(first+int(float64(row.Hash-minHash)/float64(maxHash-minHash)*float64(limit-first)), limit-1)
+		probed, err := d.getRow(index)
+		d.arena = d.arena[:min(arenaSize, len(d.arena))]
+		if err != nil {
+			return 0, false, err
+		}
+		switch order := row.Compare(probed); {
+		case order == 0:
+			return index, true, nil
+		case order < 0:
+			limit, maxHash = index, probed.Hash
+		default:
+			first, minHash = index+1, probed.Hash
+		}
+	}
+	return d.searchRecords(first, limit, row.compareKey)
+}
+
 // FindRange returns the indexes of the records of the open block that are in interval.
 func (d *Decoder) FindRange(interval position.Interval) (first, limit int, err error) {
 	limit = d.header.RecordCount

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -57,6 +58,8 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		var usage symbols.Usage
 		splicer.AddedUsage, splicer.CopiedUsage = &usage, &usage
 		splicer.OmitsValues, splicer.StoresRawKeys = rapid.Bool().Draw(t, "omitsValues"), rapid.Bool().Draw(t, "storesRawKeys")
+		hashes := rapid.OneOf(rapid.Uint64(), rapid.SampledFrom([]uint64{0, math.MaxUint64}))
+		splicer.MinHash, splicer.MaxHash = hashes.Draw(t, "minHash"), hashes.Draw(t, "maxHash")
 		repeatCounts := []int{0, 1, 50}
 		if source.Table == nil {
 			repeatCounts = append(repeatCounts, MaxSymbolValueSize/2)
