@@ -20,9 +20,25 @@ The upper 32 bits count elections, and the lower are random. With a plain random
 The random bits mix in the clock, because an image also holds the state of the random source. Each term takes up to four more bytes in messages and log records.
 
 A resumed leader would continue its own term. It now campaigns again after a clock jump of 2 s, and when its quorum is suspected. The first rule replaces the new branch that a clock jump used to start.
-A leader whose clock has not jumped, and which reaches a follower before it suspects the other, is still missed. Closing that would hold back writes at every reconnection.
 
 A hypervisor's VM generation ID was left out. We know of no file through which Linux shows it to an unprivileged process, and had no hypervisor to test with.
+
+## A resume without a clock jump
+
+Such a leader appends new entries at indexes that its term has used. Two clusters that run one script give a true memory image, and showed two faults:
+
+| Fault | Fix | Cost |
+| --- | --- | --- |
+| It reached one follower before it suspected the other, and committed in its old term for any length of time | A follower that has reconnected counts only after a response from another, whose connection is older. Without one, the term ends after 0.5 s | That follower is unused for up to a tick |
+| The others had elected a successor, as after any real restore of one machine. Raft matched the resumed leader's new entry with the lost one, and applied it. This was not known | A former leader makes its successor send its uncommitted entries again, and replaces those that differ | One round trip for a former leader with such entries |
+
+What remains are the entries before it notices, if it restarts or wins the next election. If it has lost more than those, the fork is detected by terms. These designs would close more, and are from reading alone:
+
+| Option | Why not |
+| --- | --- |
+| Each entry states a hash of the previous one | Complete, but every replica hashes every entry, a new leader must apply its log before it proposes, and a recovery must tell two histories with one branch ID apart |
+| Drop the uncommitted entries when the connections break, and send none on a new connection | It still misses the restart, and makes clients repeat their writes after each network fault |
+| Peers echo a counter, and refuse a process that has forgotten it | Nodes that are all resumed from images of different times would refuse each other. A peer that restarts forgets the counter |
 
 ## Stopping
 
@@ -44,12 +60,12 @@ A fork stays unnoticed if the returning replica has not stored that its last ent
 
 F's memory and disk are the same in both, and so is L's disk, because L syncs nothing between F's answer and its own. The second is an ordinary failover, in which Raft must replace the entry without an alarm
 (`TestLeaderThatReturnsWithAnUnreplicatedWriteIsNoFork`). So the case is part of the fault model, and only a client that has seen the write notices.
+The argument holds only until L stores its commit index. An idle node does so within a second, which `TestForkIsReportedIfTheReturningNodeWasIdleAfterItsLastWrite` keeps true.
 
 | Option | Result |
 | --- | --- |
 | Sync the commit index before the acknowledgement | It separates the histories, and puts a second sync in sequence into every write |
 | Quarantine every replaced entry | Each failure of a leader under load would report `lost_writes`. Quarantined data does report such entries, because that is rare and they would otherwise be erased |
-| Let a resumed leader notice that a follower has entries of its term that it never appended | Covers only a returning follower, and only until that leader restarts, since a leader sends entries before it syncs them. Not built |
 
 ## A removal notice before the replay
 

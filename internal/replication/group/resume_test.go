@@ -1,0 +1,112 @@
+package group_test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// resumeLeader runs lines, and then replaces node 1 by its state from before them, without a jump of its clock.
+func resumeLeader(t *testing.T, lines ...string) *testCluster {
+	c, image := startFromImage(t, 0), startFromImage(t, 0).getNode(1)
+	c.runLines(lines...)
+	c.nodes[0], image.cluster = image, c
+	return c
+}
+
+// findDifferentEntry returns an error if the logs of two nodes have different entries of one term at an index.
+func (c *testCluster) findDifferentEntry(firstID, secondID uint64) error {
+	readEntries := func(nodeID uint64) []*raftpb.Entry {
+		log := c.getNode(nodeID).findReplica(firstPartitionID).log
+		require.NoError(c.t, c.getNode(nodeID).log.Sync())
+		firstIndex, _ := log.FirstIndex()
+		lastIndex, _ := log.LastIndex()
+		entries, err := log.PrepareRead(firstIndex, lastIndex+1, math.MaxUint64).Run()
+		require.NoError(c.t, err)
+		return entries
+	}
+	first, second := readEntries(firstID), readEntries(secondID)
+	for i := range min(len(first), len(second)) {
+		if first[i].GetTerm() == second[i].GetTerm() && !bytes.Equal(first[i].Data, second[i].Data) {
+			return fmt.Errorf("nodes %d and %d differ at index %d of term %d", firstID, secondID, first[i].GetIndex(), first[i].GetTerm())
+		}
+	}
+	return nil
+}
+
+// writeWithoutConnections makes node 1 append an entry that reaches no other node.
+func (c *testCluster) writeWithoutConnections(key string) {
+	c.runLines("pause node=2 stage=receive", "pause node=3 stage=receive", "write node=1 keys=("+key+")", "drop node=2", "drop node=3", "resume node=2", "resume node=3")
+}
+
+func TestResumedLeaderTakesTheEntriesOfItsSuccessor(t *testing.T) {
+	for _, lostWrites := range [][]string{{"write node=1 keys=(a)"}, {"write node=1 keys=(a)", "write node=1 keys=(b)", "write node=1 keys=(c)"}} {
+		c := resumeLeader(t, append(lostWrites, "crash node=1", "suspect nodes=(2,3) peer=1", "tick count=10")...)
+		c.writeWithoutConnections("resumed")
+		output := c.runLines("trust nodes=(2,3) peer=1", "tick count=10")
+		require.NoError(t, c.findDifferentEntry(1, 2))
+		require.NotContains(t, output, "write resumed: ok")
+		require.Equal(t, c.getNode(2).findReplica(firstPartitionID).AppliedIndex(), c.getNode(1).findReplica(firstPartitionID).AppliedIndex())
+	}
+}
+
+func TestFormerLeaderKeepsTheEntriesThatItsSuccessorHas(t *testing.T) {
+	c := startFromImage(t, 0)
+	c.runLines("pause node=1 stage=receive", "write node=1 keys=(a)", "suspect nodes=(2,3) peer=1", "tick count=3", "drop node=1", "resume node=1")
+	require.Contains(t, c.runLines("trust nodes=(2,3) peer=1", "tick count=10"), "write a: ok")
+}
+
+// returnToOneFollower resumes node 1 beside node 3, which has been down since the image. Node 2 has keyCount writes that both lack.
+func returnToOneFollower(t *testing.T, keyCount int) *testCluster {
+	lines := []string{"pause node=3 stage=receive"}
+	for index := range keyCount {
+		lines = append(lines, fmt.Sprintf("write node=1 keys=(lost%d)", index))
+	}
+	c := resumeLeader(t, append(lines, "tick count=2", "crash node=2", "drop node=3", "resume node=3")...)
+	c.runLines("suspect nodes=(1) peer=3", "trust nodes=(1) peer=3")
+	return c
+}
+
+func TestResumedLeaderCommitsNothingInItsTermThroughANewConnection(t *testing.T) {
+	c := returnToOneFollower(t, 2)
+	leader := c.getNode(1).findReplica(firstPartitionID)
+	term, appliedIndex := leader.Term(), leader.AppliedIndex()
+	output := c.runLines("write node=1 keys=(resumed)", "read node=1")
+	for range 20 {
+		if leader.Term() == term {
+			require.Equal(t, appliedIndex, leader.AppliedIndex())
+			require.NotContains(t, output, ": ok")
+		}
+		output += c.runLine("tick")
+	}
+	require.Contains(t, output, "write resumed: ok")
+
+	c.getNode(2).isCrashed = false
+	require.Contains(t, c.runLine("tick count=20"), "n2 "+string(group.ForkDetected))
+}
+
+func TestForkIsDetectedIfTheResumedLeaderHasAppendedAsManyEntriesAsItLost(t *testing.T) {
+	c := returnToOneFollower(t, 1)
+	c.runLines("write node=1 keys=(resumed)", "tick count=20")
+	c.getNode(2).isCrashed = false
+	var violation error
+	if !strings.Contains(c.runLine("tick count=20"), string(group.ForkDetected)) {
+		violation = c.findDifferentEntry(1, 2)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestLeaderKeepsItsTermIfOneFollowerReconnects(t *testing.T) {
+	c := startFromImage(t, 0)
+	output := c.runLines("suspect nodes=(1) peer=3", "write node=1 keys=(a)", "trust nodes=(1) peer=3", "tick", "crash node=2", "write node=1 keys=(b)", "tick count=30")
+	require.NotContains(t, output, "leader changed")
+	require.Contains(t, output, "write b: ok")
+}
