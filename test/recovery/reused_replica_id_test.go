@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -82,11 +81,9 @@ func TestReplicaIsQuarantinedIfALaterEpochHasItsIDOnAnotherNode(t *testing.T) {
 func TestReplicaIsQuarantinedIfAnEqualEpochHasItsIDOnAnotherNode(t *testing.T) {
 	runRecoveryCluster(t, 9, func(c *recoveryCluster) {
 		outdatedID := c.reuseReplicaID()
-		knownissue.ExpectFailure(c, c.findUnreadyNode(outdatedID))
-
-		c.splitFirstPartition()
-		c.WaitForReadiness(c.Nodes[outdatedID-1], http.StatusOK)
-		time.Sleep(time.Minute)
+		require.NoError(c, c.findUnreadyNode(outdatedID))
+		require.Empty(c, c.fetchStatus().AwaitedNodeIDs)
+		require.NotContains(c, c.fetchStatus().Partitions[0].Replicas, outdatedID)
 		c.requireQuarantinedLostHistory(outdatedID)
 	})
 }

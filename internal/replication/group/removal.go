@@ -23,7 +23,11 @@ func (g *Group) RequestRemovalNotice(nodeID, replicaID uint64) {
 func (g *Group) HasUnappliedEntries() bool { return g.log.getLastIndex() > g.appliedIndex }
 
 // IsRemovedBy reports whether descriptor, which may be nil, shows the removal of the replica. One history never reuses a replica ID.
+// Epochs do not order two histories that have made equally many changes, so there the replica that cannot pass its fence yields.
 func (g *Group) IsRemovedBy(descriptor *pb.Descriptor) bool {
+	if descriptor.GetEpoch() == g.descriptor.Epoch {
+		return g.IsFenced() && isOnAnotherNode(descriptor, g.replicaID, g.environment.NodeID)
+	}
 	return descriptor.GetEpoch() > g.descriptor.Epoch && !g.IsMemberOf(descriptor)
 }
 
@@ -73,9 +77,10 @@ func (g *Group) ObserveDescriptor(descriptor *pb.Descriptor) {
 // yet to reach FindRequiredIndex, it does so, and a later CheckMembership causes the Removal.
 func (g *Group) ObserveRemovalNotice(descriptor *pb.Descriptor, splits []*pb.SplitEntry) {
 	switch requiredIndex := g.FindRequiredIndex(descriptor, splits); {
-	case descriptor.Epoch <= g.descriptor.Epoch:
 	case !g.IsRemovedBy(descriptor):
-		g.fence.ObserveDescriptor(descriptor)
+		if descriptor.Epoch > g.descriptor.Epoch {
+			g.fence.ObserveDescriptor(descriptor)
+		}
 	case requiredIndex == 0:
 		g.isStopped = true
 		g.effects.addEvent(Removal{descriptor})

@@ -351,7 +351,7 @@ func (m *lifecycleManager) trackMissingVoter(descriptor *pb.Descriptor) {
 	l, partitionID := m.loop, descriptor.PartitionId
 	switch member := descriptor.FindMemberOnNode(l.config.NodeID); {
 	case descriptor.Epoch < l.replicas.missing[partitionID].GetEpoch():
-	case member == nil || member.Role == pb.Role_ROLE_LEARNER:
+	case member == nil || member.Role == pb.Role_ROLE_LEARNER || member.ReplicaId <= m.tombstones[partitionID]:
 		delete(l.replicas.missing, partitionID)
 	case l.replicas.findRunning(partitionID) == nil && descriptor.Epoch >= l.routes.local.GetRoute(partitionID).GetPartition().GetEpoch():
 		l.replicas.missing[partitionID] = descriptor
