@@ -65,12 +65,16 @@ type storedCluster struct {
 }
 
 func startStoredCluster(t *testing.T, directory string, hooks *testhook.Hooks) *storedCluster {
-	network, endpoints := simnet.New(1), []string{"db1:7400", "db2:7400", "db3:7400"}
+	return startStoredNodes(t, directory, "test", hooks, "db1:7400", "db2:7400", "db3:7400")
+}
+
+func startStoredNodes(t *testing.T, directory, clusterName string, hooks *testhook.Hooks, endpoints ...string) *storedCluster {
+	network := simnet.New(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	var servers sync.WaitGroup
 	startNode := func(address string) {
 		host, _, _ := strings.Cut(address, ":")
-		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, ClusterName: "test",
+		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, ClusterName: clusterName,
 			Insecure: true, Network: network.StartHost(host), Hooks: hooks}
 		servers.Go(func() { assert.NoError(t, server.Run(ctx, config)) })
 	}

@@ -39,6 +39,8 @@ func TestWriteFixtures(t *testing.T) {
 	require.NoError(t, os.MkdirAll(directory, 0o755))
 	writeDataFixtures(t, directory)
 	writeJobFixtures(t, directory)
+	writeJobRecordFixture(t, directory)
+	writeRecoveredFixture(t, directory)
 }
 
 func putRecords(t *testing.T, store *kvclient.Client, records map[string]string) {
