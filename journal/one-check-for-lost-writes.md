@@ -48,7 +48,7 @@ Rejected: a save when a witness is requested, which does nothing for a scan that
 | Require a majority of the voters | It is what excludes every loss. But a partition is usually silent because two of its machines are rebooting, and each such scan would fail |
 
 So one voter suffices. If that voter lacks the write and the other two are restored, all replies are those of a reboot of the two, in which the scan must continue
-(`TestOneVoterThatHasNotRebootedIsAWitnessOfAnUnavailablePartition`). The same holds for a voter whose memory was restored, which is as if paused, and for an idle one whose restored disk equals its present one.
+(`TestVoterThatLacksALostWriteIsAWitnessOfAnUnavailablePartition`). The same holds for a voter whose memory was restored, which is as if paused, and for an idle one whose restored disk equals its present one.
 These are cases of the fault model. The scan has seen none of the lost writes, and returns what a scan that started after the restore would.
 
 ## Other choices
@@ -71,5 +71,6 @@ These are cases of the fault model. The scan has seen none of the lost writes, a
 
 - A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
 - Any node is still a witness for a partition with a voter of 0.3.0. That voter reports no uptime, so its restart, which must fail no call of an upgrade, and its restore give the same replies. So it is for a partition that a recovery has just reduced to fewer than three voters. A voter that was added after the restore counts too.
+  That is an open bug, since the voters at the start would tell the two histories apart. A stored history has no room for them, so a snapshot would have to carry its sender's uptime.
 - A gateway of 0.3.0 ignores witnesses. While one still runs, it passes an incomplete history of a new gateway unless one of its heads is lost.
 - An idle node writes one small file every 5 s.

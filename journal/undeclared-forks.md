@@ -71,3 +71,23 @@ The argument holds only until L stores its commit index. An idle node does so wi
 
 A restarted replica compared the notice's history with its own before it had applied its log, found no lost write, and was deleted with the only copy. The test failed in 5 of 240 runs on a loaded machine.
 Such a replica now ignores the notice until it has applied its committed entries, and 0 of 240 fail.
+
+## Restores of only some disks, on real processes
+
+An independent checker failed every run in which 4 to 6 of 6 or 7 disks were restored from 12 s of splits and moves earlier, and the other nodes returned up to 8 s later. It knows only one history.
+For 16 such forks, each read of a version that a completed call had replaced was classified by its time:
+
+| When the key went back | Reads | Case |
+| --- | --- | --- |
+| At the restore | 7,597 | No present disk has the write |
+| When the other nodes returned, in 551 reads to a value that was seen before the restore | 554 | The successors of restored former voters continue |
+| At the recovery | 379 | The other of two histories continues |
+| At any other time, or twice between a restore and its recovery | 0 | |
+
+With the calls between each restore and its recovery left out, the checker found no violation, also in the change scans that spanned them. In six forks, the last acknowledged put of
+a key from that time was in the cluster afterwards (295 keys) or in a quarantined file (4), and never in neither. Deletes were not traced.
+
+## A replica ID that two histories use
+
+Each history can move a voter, and give one replica ID to different nodes. Membership therefore compares the node too, and the replica of the lost history waits for a removal notice, which quarantines its writes.
+With equal epochs, nothing orders the two descriptors. The replica that cannot pass its fence then yields. Its node's directory keeps the other descriptor, so readiness ignores a replica that has a tombstone.

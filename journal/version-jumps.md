@@ -28,4 +28,13 @@ A lost write's version matches a later one of the same key with a probability of
 - **Snapshot resumption** estimated the writes since a prefix as a difference of versions. It now adds up the branches.
 - **A recovery keeps the history.** It used to discard an open branch, because the term changed. Closing the branch first lets heads be verified across a recovery.
 
-Entries from before feature level 2 have no jump, so a recovery of them can still reuse a version.
+## Feature level 1
+
+Entries from before feature level 2 have no jump, so a recovery or a restore can still reuse their versions. Where a leader of 0.3.0 has written both entries, nothing can prevent that:
+a surviving put may have been acknowledged with its version, and must then keep it.
+
+A leader of this release could jump at level 1 too. Release 0.3.0 validates ordinals when it receives a request, and not when it applies one, so a put with a false condition and a random ordinal
+would raise every replica's counter alike. That is from reading, and was not built:
+
+- A lock, read-only mode or a split can reject that put and admit the next write, and a bulk load has no key for it.
+- No branch would record the jump, so a checkpoint of 0.2.0, which has only counters, would miss a restore.

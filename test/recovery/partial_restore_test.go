@@ -20,9 +20,17 @@ import (
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
+type partialRestore struct {
+	restoredCount int
+	// isFirstVoterBehind keeps the put from that voter.
+	isFirstVoterBehind bool
+	// movesVoter replaces the first voter after the restore.
+	movesVoter bool
+}
+
 // runAcrossPartialRestore starts a history, a checkpoint and a job while the first partition is unavailable, and then restores
 // its last restoredCount voters. It returns whether each of the three reports a loss. Most nodes are not among the stored witnesses.
-func runAcrossPartialRestore(t *testing.T, restoredCount int, options ...func(*server.Config)) (isReported []bool) {
+func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...func(*server.Config)) (isReported []bool) {
 	const nodeCount, partitionCount = 12, 20
 	synctest.Test(t, func(t *testing.T) {
 		c := &recoveryCluster{testCluster: startClusterOfSize(t, nodeCount, partitionCount, options...)}
@@ -39,11 +47,15 @@ func runAcrossPartialRestore(t *testing.T, restoredCount int, options ...func(*s
 		}
 		time.Sleep(time.Minute)
 		synctest.Wait() // No file changes during the copies.
-		restoredIDs, snapshots := voterIDs[len(voterIDs)-restoredCount:], map[uint64]*virtualcluster.Disk{}
+		restoredIDs, snapshots := voterIDs[len(voterIDs)-restore.restoredCount:], map[uint64]*virtualcluster.Disk{}
 		for _, nodeID := range restoredIDs {
 			snapshots[nodeID] = c.CopyDisk(c.Nodes[nodeID-1])
 		}
-		_, err := c.Store.Put(t.Context(), []byte(findTagIn(interval)+"lost"), nil)
+		if restore.isFirstVoterBehind {
+			c.cutOffNodes(voterIDs[0])
+		}
+		key := []byte(findTagIn(interval) + "lost")
+		_, err := c.Store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
 		c.stopNodes(voterIDs[1:]...)
 		time.Sleep(5 * time.Second)
@@ -68,6 +80,11 @@ func runAcrossPartialRestore(t *testing.T, restoredCount int, options ...func(*s
 		}
 		c.startNodes(voterIDs...)
 		c.waitForHealthyPartitions()
+		if restore.movesVoter {
+			c.movePartition(partitions[index].ID, voterIDs[0], 1)
+		}
+		_, err = c.NewStore().Get(t.Context(), key)
+		require.Equal(t, restore.restoredCount == len(voterIDs) || restore.isFirstVoterBehind, errors.Is(err, kvclient.ErrNotFound), "get: %v", err)
 		status := c.verifyHistory(history.History)
 		require.Contains(t, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
 		rollbacks, err := c.Store.FindRollbacks(t.Context(), checkpoint)
@@ -81,7 +98,7 @@ func runAcrossPartialRestore(t *testing.T, restoredCount int, options ...func(*s
 }
 
 func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *testing.T) {
-	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, 3))
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}))
 }
 
 func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel1(t *testing.T) {
@@ -90,20 +107,32 @@ func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatur
 			limitToLevel1(config)
 		}
 	}
-	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, 3, holdLevel))
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, 2, holdLevel))
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, holdLevel))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}, holdLevel))
 }
 
 // Such a voter stands for one of release 0.3.0, which reports no uptime.
 func TestHistoryFailsAfterARestoreOfAnUnavailablePartitionWithAVoterOfTheLastRelease(t *testing.T) {
-	var violation error
-	if isReported := runAcrossPartialRestore(t, 3, limitToLevel1); slices.Contains(isReported, false) {
-		violation = fmt.Errorf("the history, the checkpoint and the job report the restore: %v", isReported)
+	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, limitToLevel1)))
+}
+
+func findUnreportedRestore(isReported []bool) error {
+	if slices.Contains(isReported, false) {
+		return fmt.Errorf("the history, the checkpoint and the job report the restore: %v", isReported)
 	}
-	knownissue.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true})))
+}
+
+// Every node is as if the put had never been sent, and two machines had rebooted. The readers have not seen the put.
+func TestVoterThatLacksALostWriteIsAWitnessOfAnUnavailablePartition(t *testing.T) {
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, isFirstVoterBehind: true}))
 }
 
 // The third voter has the write, so nothing is lost.
 func TestOneVoterThatHasNotRebootedIsAWitnessOfAnUnavailablePartition(t *testing.T) {
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, 2))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}))
 }
