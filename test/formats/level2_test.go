@@ -116,7 +116,7 @@ func TestRecoveredDataStillOpens(t *testing.T) {
 		var quorums []string
 		for _, recovery := range status.Recoveries {
 			if recovery.Kind != "system_partition" {
-				quorums = append(quorums, string(recovery.Quorum))
+				quorums = append(quorums, recovery.Quorum)
 			}
 		}
 		require.Equal(t, []string{"lost", "present"}, slices.Compact(quorums))
