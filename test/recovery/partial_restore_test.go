@@ -52,12 +52,15 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 			snapshots[nodeID] = c.CopyDisk(c.Nodes[nodeID-1])
 		}
 		if restore.isFirstVoterBehind {
-			c.cutOffNodes(voterIDs[0])
+			c.stopNodes(voterIDs[0])
 		}
 		key := []byte(findTagIn(interval) + "lost")
 		_, err := c.Store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
 		c.stopNodes(voterIDs[1:]...)
+		if restore.isFirstVoterBehind {
+			c.startNodes(voterIDs[0])
+		}
 		time.Sleep(5 * time.Second)
 
 		history := c.listHistories("")[0]
@@ -82,8 +85,9 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		c.waitForHealthyPartitions()
 		if restore.movesVoter {
 			c.movePartition(partitions[index].ID, voterIDs[0], 1)
+			time.Sleep(time.Minute) // The client learns of the move.
 		}
-		_, err = c.NewStore().Get(t.Context(), key)
+		_, err = c.Store.Get(t.Context(), key)
 		require.Equal(t, restore.restoredCount == len(voterIDs) || restore.isFirstVoterBehind, errors.Is(err, kvclient.ErrNotFound), "get: %v", err)
 		status := c.verifyHistory(history.History)
 		require.Contains(t, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
