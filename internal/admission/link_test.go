@@ -343,6 +343,19 @@ func TestDistantClientsFillTheLink(t *testing.T) {
 	}
 }
 
+// TCP holds back most of each page, as during slow start.
+func TestManyDistantClientsWithSmallCongestionWindowsFillTheLink(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+		node.peerRoundTripTime = 600 * time.Microsecond
+		for range 100 {
+			path := modelPath{extraRoundTripTime: 50 * time.Millisecond, congestionWindow: 64 << 10, hasUnboundedBuffer: true}
+			node.startSender(ClassPage, path, func() { time.Sleep(700 * time.Millisecond) })
+		}
+		time.Sleep(5 * time.Second)
+		node.requireSteadyState(0.6, maxNoisyDelay)
+	})
+}
+
 func TestPingsAloneDriveTheWindow(t *testing.T) {
 	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
 		node.startPages(modelPath{hidesAcknowledgements: true})

@@ -59,6 +59,8 @@ type sendWindow struct {
 	// sampleSize bytes were proven in sampleTime.
 	sampleSize int64
 	sampleTime time.Duration
+	// unprovenTime is that of the checks since the last proof. It counts only if the next proof does.
+	unprovenTime time.Duration
 }
 
 // sentStep is size bytes at offset of a window. If flow is not nil, they are at flowOffset of its connection.
@@ -192,12 +194,18 @@ func (w *sendWindow) recordCheck(now time.Time, provenOffset int64, measuresRate
 	}
 	w.steps = slices.DeleteFunc(w.steps, func(step sentStep) bool { return step.getEndOffset() <= provenOffset })
 	w.provenOffset = provenOffset
-	if measuresRate {
+	switch {
+	case !measuresRate:
+		w.unprovenTime = 0
+	case provenSize == 0:
+		w.unprovenTime += elapsed
+	default:
 		if len(w.steps) == 0 {
 			// The link may have been idle while the check was late.
 			elapsed = min(elapsed, max(interval, w.getSendTime(int(provenSize))))
 		}
-		w.recordDelivery(provenSize, elapsed)
+		w.recordDelivery(provenSize, w.unprovenTime+elapsed)
+		w.unprovenTime = 0
 	}
 	w.checkTime, w.isLimiting, w.isAwaited = now, false, false
 	return baseDelay, isSampled

@@ -3,6 +3,8 @@ package wire
 import (
 	"net"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // MarkBulk is SetBulk for a connection that carries only bulk data.
@@ -62,3 +64,10 @@ func (q *SendQueue) GetUnacknowledgedSize() (size int, isKnown bool) {
 
 // HasUnsentBytes reports whether TCP is known to hold written bytes back.
 func (q *SendQueue) HasUnsentBytes() bool { return q.raw != nil && readUnsentSize(q.raw) > 0 }
+
+// LimitUnsentBytes is Conn.LimitUnsentBytes.
+func (q *SendQueue) LimitUnsentBytes(size int) {
+	if q.raw != nil {
+		_ = q.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size) })
+	}
+}

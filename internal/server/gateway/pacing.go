@@ -8,6 +8,9 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
+// maxUnsentSize bounds the burst that leaves without the send window when a slow client resumes reading.
+const maxUnsentSize = 64 << 10
+
 // bulkState puts the pages of a connection through the node's send window. It counts bytes, because
 // gRPC writes the responses of all calls from one goroutine, after their handlers have returned.
 type bulkState struct {
@@ -70,7 +73,9 @@ func (c *countedConn) admitStep(size int) int {
 	scheduler := b.scheduler.Load()
 	if scheduler != b.flowScheduler {
 		socket := wire.GetSocket(c.Conn)
-		b.flow, b.flowScheduler, b.hasSendState = scheduler.NewFlow(wire.NewSendQueue(socket)), scheduler, getSendState(socket).isKnown
+		queue := wire.NewSendQueue(socket)
+		queue.LimitUnsentBytes(maxUnsentSize)
+		b.flow, b.flowScheduler, b.hasSendState = scheduler.NewFlow(queue), scheduler, getSendState(socket).isKnown
 	}
 	if !b.hasSendState {
 		size = min(size, minTransferRate) // A transferMeter sees progress only between writes.
