@@ -25,7 +25,7 @@ var (
 	ErrWrongCluster error
 	// ErrUnavailable reports that no node served the call in time.
 	ErrUnavailable error
-	// ErrOverloaded reports that nodes refused the call until it timed out.
+	// ErrOverloaded reports that overload kept the call from finishing before its deadline. It can come long before that.
 	ErrOverloaded error
 	// ErrDiskFull reports that a full disk refused a put until it timed out, or that a cut does not fit.
 	ErrDiskFull error

@@ -38,10 +38,19 @@ var (
 	errDeferred = errors.New("the partition is unavailable")
 )
 
+// returnedRefusal ends the exchange of a write that has had no effect, so that its batcher can delay the next attempt.
+type returnedRefusal struct{ cause error }
+
+func (r *returnedRefusal) Error() string { return r.cause.Error() }
+
 // retryState is the part of a call's history that outlives one exchange.
 type retryState struct {
 	deadline time.Time
-	backoff  retry.Backoff
+	// callDeadline is that of a write. Without a lastSendTime, only deadline ends its retries.
+	callDeadline callDeadline
+	// returnsRefusal lets a refusal for overload end a write with a returnedRefusal.
+	returnsRefusal bool
+	backoff        retry.Backoff
 	// lastErr is the most recent retryable failure.
 	lastErr error
 	// mayHaveEffect is set once an attempt has ended without proof that it had no effect.
@@ -125,6 +134,8 @@ type exchange[Response reply] struct {
 	failureCounts map[uint64]int
 	// awaitedNodeID is the node of the latest attempt while that attempt is unanswered.
 	awaitedNodeID uint64
+	// silentNodeID is the last node that has left an attempt unanswered for its hedge delay.
+	silentNodeID uint64
 	// refusingNodeID is the first node that refused a connection with a non-retryable error.
 	refusingNodeID uint64
 	// refusal ends a write once no attempt is pending; see endAfterPendingAttempts.
@@ -162,6 +173,10 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				timer.Reset(extension)
 				continue
 			}
+			if extension := e.getHedgeExtension(); extension > 0 {
+				timer.Reset(extension)
+				continue
+			}
 			if index := slices.IndexFunc(e.pending, e.isInTransit); index >= 0 {
 				if transitTime += transferCheckInterval; transitTime > minSlowTransferTime {
 					e.client.transfers.recordProgress(e.pending[index])
@@ -184,6 +199,16 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 		transitTime = 0
 		timer.Reset(min(delay, time.Until(e.state.deadline)))
 	}
+}
+
+// getHedgeExtension postpones the hedge of a write while its leader commits other writes. A follower could only
+// redirect it, and under overload every write would be sent twice.
+func (e *exchange[Response]) getHedgeExtension() time.Duration {
+	if e.kind != kindWrite || e.awaitedNodeID == 0 {
+		return 0
+	}
+	startTime := e.pending[len(e.pending)-1].startTime
+	return min(silentHedgeDelay-time.Since(e.client.health.getWriteTime(e.awaitedNodeID)), hedgeDelay-time.Since(startTime), time.Until(e.state.deadline))
 }
 
 // isInTransit reports whether the link may still be carrying attempt. A hedge would then only compete
@@ -213,7 +238,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
-		e.awaitedNodeID = 0
+		e.silentNodeID, e.awaitedNodeID = e.awaitedNodeID, 0
 	}
 	candidates := e.appendCandidates(make([]candidate, 0, pb.ReplicationFactor+1), route)
 	if len(candidates) == 0 || len(e.pending) == maxPendingAttempts {
@@ -384,7 +409,23 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 			go c.reloadDirectory()
 		}
 	}
+	// A refusal without a delay, as for an unusable symbol table, says nothing about the load.
+	if e.kind == kindWrite && coded.Code == pb.Code_CODE_OVERLOADED && coded.RetryAfterMs > 0 && !e.state.mayHaveEffect {
+		return e.handleOverload(err)
+	}
 	return e.getRetryDelay(err), nil
+}
+
+// handleOverload returns the results of handleFailure for the refusal of a write that has had no effect so far.
+func (e *exchange[Response]) handleOverload(refusal error) (time.Duration, error) {
+	if e.state.returnsRefusal && len(e.pending) == 0 {
+		return 0, &returnedRefusal{refusal}
+	}
+	delay, lastSendTime := e.getRetryDelay(refusal), e.state.callDeadline.lastSendTime
+	if !lastSendTime.IsZero() && delay > time.Until(lastSendTime) {
+		return e.endAfterPendingAttempts(newInterruptedError(errTooLate, refusal))
+	}
+	return delay, nil
 }
 
 // endAfterPendingAttempts returns the results of handleFailure for refusal. A partition does not remember a refused

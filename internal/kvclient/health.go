@@ -41,6 +41,8 @@ type nodeState struct {
 	// callLatency is that of the last write or get, which ended at callTime.
 	callLatency time.Duration
 	callTime    time.Time
+	// writeTime is when a write last succeeded.
+	writeTime time.Time
 }
 
 // nodeHealth ranks the replicas of a partition. It affects speed only.
@@ -63,10 +65,19 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 		if kind != kindPage {
 			state.callLatency, state.callTime = latency, now
 		}
+		if kind == kindWrite {
+			state.writeTime = now
+		}
 	case wire.IsNotSent(err):
 		state.unreachableUntil = now.Add(unreachablePeriod)
 	}
 	h.nodes[nodeID] = state
+}
+
+func (h *nodeHealth) getWriteTime(nodeID uint64) time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.nodes[nodeID].writeTime
 }
 
 // recordTimeout notes that nodeID has left an attempt unanswered for its hedge delay.

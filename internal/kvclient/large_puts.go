@@ -2,7 +2,9 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -45,7 +47,14 @@ func (c *Client) sendLargePut(ctx context.Context, o *operation) error {
 	nodeID := c.LocateLeader(o.mutation.Key)
 	waitCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	deadline := c.newCallDeadline(ctx, time.Now())
 	go func() {
+		if !deadline.isTimeout {
+			if wakeup.Sleep(waitCtx, time.Until(deadline.lastSendTime)) == nil {
+				cancel(errTooLate)
+			}
+			return
+		}
 		for timeout := c.timeout; timeout > 0 && wakeup.Sleep(waitCtx, timeout) == nil; {
 			timeout = c.getTimeoutExtension(transferKey{nodeID: nodeID})
 		}
@@ -53,10 +62,16 @@ func (c *Client) sendLargePut(ctx context.Context, o *operation) error {
 	}()
 	window := c.largePuts.getWindow(nodeID)
 	if window.Acquire(waitCtx, size) != nil {
+		if errors.Is(context.Cause(waitCtx), errTooLate) {
+			return errQueueTooLong
+		}
 		return newInterruptedError(interruption.GetError(waitCtx), nil)
 	}
 	// The timeout restarts. Under overload, every put would otherwise be sent just before its deadline.
 	state := c.newRetryState()
+	if !deadline.isTimeout {
+		state.callDeadline = deadline
+	}
 	state.releaseWindow = sync.OnceFunc(func() { window.Release(size) })
 	defer state.releaseWindow()
 	c.callers.addCalls(1)

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"sync"
+	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -15,6 +16,9 @@ type operation struct {
 	hash          uint64
 	// mutation holds the key of a get too.
 	mutation pb.Mutation
+	// startTime and deadline are set by a batcher.
+	startTime time.Time
+	deadline  callDeadline
 	// reserve, if not nil, may refuse the value of a get.
 	reserve func(valueSize int) bool
 

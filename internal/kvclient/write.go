@@ -145,6 +145,9 @@ func (s *retryState) narrowPartRoute(current *pb.Route) *pb.Route {
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState,
 	locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
 	request.IsSequential, request.LockGeneration = c.callers.isSequential(), state.lockGeneration
+	if state.callDeadline.endTime.IsZero() {
+		state.callDeadline = c.newCallDeadline(ctx, time.Now())
+	}
 	method := wire.MethodWrite
 	if request.LockChange.IsUnlock() {
 		method = wire.MethodUnlock
@@ -152,10 +155,12 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	values := c.encodeValues(request)
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
-		e := exchange[*pb.WriteResponse]{
+		var e exchange[*pb.WriteResponse]
+		e = exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {
 				request.PartitionId, request.GrantToken = partitionID, state.getGrantToken(partitionID)
+				request.TimeoutMs, request.SilentNodeId = state.callDeadline.getTimeoutMs(), e.silentNodeID
 				return c.startWrite(method, target, request, values, done)
 			},
 		}

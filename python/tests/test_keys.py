@@ -100,6 +100,18 @@ def test_overloaded_write_is_repeated(cluster: Cluster, client: telwick.Client) 
     assert client.get("a") == (b"a", b"1", version)
 
 
+def test_overloaded_write_is_not_repeated_in_the_second_half_of_the_timeout(cluster: Cluster) -> None:
+    attempts = []
+
+    def refuse(forward: Forward) -> Response:
+        attempts.append(forward)
+        return make_error(429, "overloaded")
+
+    with start_proxy(cluster.endpoints[0], refuse) as address, pytest.raises(telwick.UnavailableError):
+        telwick.Client(address, timeout_seconds=2).put("a", "1")
+    assert 1 <= len(attempts) <= 4
+
+
 def test_retries_end_at_the_timeout(cluster: Cluster) -> None:
     with start_proxy(cluster.endpoints[0], lambda _: None) as address, pytest.raises(telwick.UnavailableError):
         telwick.Client(address, timeout_seconds=0.2).get("a")

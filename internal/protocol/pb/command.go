@@ -151,6 +151,10 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.TableId = f.integer
 	case 106<<3 | fixed64Tag:
 		r.ValueChecksum = f.integer
+	case 120<<3 | varintTag:
+		r.TimeoutMs = uint32(f.integer)
+	case 121<<3 | varintTag:
+		r.SilentNodeId = f.integer
 	default:
 		return false
 	}

@@ -1132,6 +1132,10 @@ type WriteRequest struct {
 	TableId uint64 `protobuf:"fixed64,105,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The XXH3 of the last encoded value before its encoding, seeded with the result for the previous ones or 0. The leader clears it too.
 	ValueChecksum uint64 `protobuf:"fixed64,106,opt,name=value_checksum,json=valueChecksum,proto3" json:"value_checksum,omitempty"`
+	// Unless it is 0, the time after which the first caller stops waiting. The leader clears it too.
+	TimeoutMs uint32 `protobuf:"varint,120,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Unless it is 0, a node that has left an earlier attempt unanswered. The leader clears it too.
+	SilentNodeId  uint64 `protobuf:"varint,121,opt,name=silent_node_id,json=silentNodeId,proto3" json:"silent_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1271,20 @@ func (x *WriteRequest) GetTableId() uint64 {
 func (x *WriteRequest) GetValueChecksum() uint64 {
 	if x != nil {
 		return x.ValueChecksum
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetSilentNodeId() uint64 {
+	if x != nil {
+		return x.SilentNodeId
 	}
 	return 0
 }
@@ -3126,7 +3144,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aordinal\x18\x06 \x01(\rR\aordinal\x12\x19\n" +
-	"\braw_size\x18i \x01(\rR\arawSize\"\xe0\x04\n" +
+	"\braw_size\x18i \x01(\rR\arawSize\"\xa5\x05\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -3145,7 +3163,10 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vgrant_token\x18L \x01(\x06R\n" +
 	"grantToken\x12\x19\n" +
 	"\btable_id\x18i \x01(\x06R\atableId\x12%\n" +
-	"\x0evalue_checksum\x18j \x01(\x06R\rvalueChecksum\"\x85\x01\n" +
+	"\x0evalue_checksum\x18j \x01(\x06R\rvalueChecksum\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18x \x01(\rR\ttimeoutMs\x12$\n" +
+	"\x0esilent_node_id\x18y \x01(\x04R\fsilentNodeId\"\x85\x01\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +

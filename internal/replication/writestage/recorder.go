@@ -91,10 +91,11 @@ func (r *Recorder) computeDurations(timeline *Timeline, roundTime, replyTime tim
 		durations[stage] += endTime.Sub(cursor) - loopDuration
 		cursor = endTime
 	}
+	advance(Cycle, timeline.CycleTime)
 	advance(Loop, timeline.QueueTime)
 	advance(Proposal, timeline.ProposeTime)
 	for _, logSync := range r.syncs.listUntilFirstStart(timeline.ProposeTime) {
-		advance(SyncInterval, getEarlierTime(logSync.startTime, timeline.CommitTime))
+		advance(Cycle, getEarlierTime(logSync.startTime, timeline.CommitTime))
 		advance(Sync, getEarlierTime(logSync.endTime, timeline.CommitTime))
 	}
 	advance(Follower, timeline.CommitTime)

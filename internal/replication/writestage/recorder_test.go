@@ -25,14 +25,15 @@ func TestStagesDivideTheLatency(t *testing.T) {
 		manySyncs = append(manySyncs, [2]int{2 * i, 2*i + 1})
 	}
 	for name, test := range map[string]struct {
-		syncs, rounds                            [][2]int
-		queue, propose, commit, lastRound, reply int
-		expected                                 map[Stage]int
+		syncs, rounds                                   [][2]int
+		cycle, queue, propose, commit, lastRound, reply int
+		expected                                        map[Stage]int
 	}{
 		"every stage": {syncs: [][2]int{{-9, -8}, {6, 10}, {11, 12}}, queue: 1, propose: 3, commit: 15, lastRound: 21, reply: 21,
-			expected: map[Stage]int{Loop: 1, Proposal: 2, SyncInterval: 3, Sync: 4, Follower: 5, Apply: 6}},
+			expected: map[Stage]int{Loop: 1, Proposal: 2, Cycle: 3, Sync: 4, Follower: 5, Apply: 6}},
+		"a late cycle": {cycle: 4, queue: 11, propose: 11, commit: 11, lastRound: 11, reply: 11, expected: map[Stage]int{Cycle: 4, Loop: 7}},
 		"behind the previous sync": {syncs: [][2]int{{-5, 15}, {16, 36}}, commit: 36, lastRound: 36, reply: 36,
-			expected: map[Stage]int{SyncInterval: 1, Sync: 35}},
+			expected: map[Stage]int{Cycle: 1, Sync: 35}},
 		"a long round delays the acknowledgement": {syncs: [][2]int{{0, 2}}, rounds: [][2]int{{3, 13}}, commit: 13, lastRound: 13, reply: 13,
 			expected: map[Stage]int{Sync: 2, Follower: 1, Loop: 10}},
 		"the last round is long": {syncs: [][2]int{{0, 2}}, commit: 2, lastRound: 2, reply: 14,
@@ -54,7 +55,8 @@ func TestStagesDivideTheLatency(t *testing.T) {
 			for stage, milliseconds := range test.expected {
 				expected[stage] = time.Duration(milliseconds) * time.Millisecond
 			}
-			timeline := Timeline{getTime(0), getTime(test.queue), getTime(test.propose), getTime(test.commit)}
+			timeline := Timeline{ArrivalTime: getTime(0), QueueTime: getTime(test.queue), ProposeTime: getTime(test.propose), CommitTime: getTime(test.commit),
+				CycleTime: getTime(test.cycle)}
 			assert.Equal(t, expected, recorder.computeDurations(&timeline, getTime(test.lastRound), getTime(test.reply)))
 		})
 	}
@@ -64,7 +66,7 @@ func TestOnlySlowWritesAreCountedByTheirLongestStage(t *testing.T) {
 	recorder := NewRecorder(nil)
 	recorder.ObserveSync(getTime(0), getTime(2))
 	for _, latency := range []int{9, 12} {
-		timeline := Timeline{getTime(0), getTime(0), getTime(0), getTime(latency)}
+		timeline := Timeline{ArrivalTime: getTime(0), QueueTime: getTime(0), ProposeTime: getTime(0), CommitTime: getTime(latency)}
 		recorder.ObserveWrite(&timeline, getTime(latency), getTime(latency), 3, 10*time.Millisecond)
 	}
 	assert.InDelta(t, 3, readCounter(t, recorder.writeCounts[Follower]), 0)
@@ -80,7 +82,7 @@ func BenchmarkObserveWrite(b *testing.B) {
 			for i := range minPeriodCount {
 				recorder.ObserveSync(getTime(20-2*minPeriodCount+2*i), getTime(21-2*minPeriodCount+2*i))
 			}
-			timeline, replyTime := Timeline{getTime(0), getTime(0), getTime(0), getTime(latency)}, getTime(latency)
+			timeline, replyTime := Timeline{ArrivalTime: getTime(0), QueueTime: getTime(0), ProposeTime: getTime(0), CommitTime: getTime(latency)}, getTime(latency)
 			for b.Loop() {
 				recorder.ObserveWrite(&timeline, replyTime, replyTime, 1, 10*time.Millisecond)
 			}

@@ -13,10 +13,10 @@ type Stage int
 const (
 	// Loop is the wait for the event loop's next round, and every long round.
 	Loop Stage = iota
+	// Cycle is the wait for the leader's next cycle, and for the start of its sync while no sync runs.
+	Cycle
 	// Proposal is the wait for a log entry: behind a preload, the store's rate limit, a cut or a change of the leader.
 	Proposal
-	// SyncInterval is the time for which the leader holds the entry's sync, while no sync runs.
-	SyncInterval
 	// Sync is the leader's sync of the entry, and the rest of the previous sync.
 	Sync
 	// Follower is the wait for a majority after that: the links, and a follower's loop and sync.
@@ -29,13 +29,15 @@ const (
 
 // String returns the stage's label in metrics and reports.
 func (s Stage) String() string {
-	return [Count]string{"loop", "proposal", "sync_interval", "sync", "follower", "apply"}[s]
+	return [Count]string{"loop", "cycle", "proposal", "sync", "follower", "apply"}[s]
 }
 
 // Timeline holds the times at which a write has passed from stage to stage. QueueTime, ProposeTime and CommitTime are
 // starts of rounds, so they can precede an earlier field.
 type Timeline struct {
 	ArrivalTime, QueueTime, ProposeTime, CommitTime time.Time
+	// CycleTime is when the cycle of a held write was due.
+	CycleTime time.Time
 }
 
 // Durations divides the latency of a write among the stages.

@@ -178,7 +178,7 @@ func (g *Gateway) delete(ctx context.Context, key []byte, condition condition) e
 	if err != nil {
 		return err
 	}
-	return store.Delete(ctx, key, options...)
+	return store.Delete(addCallerDeadline(ctx, len(key)), key, options...)
 }
 
 func (g *Gateway) batch(ctx context.Context, mutations []kvclient.Mutation) error {

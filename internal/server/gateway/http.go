@@ -103,6 +103,9 @@ func (g *Gateway) serveRoute(route httpRoute, response http.ResponseWriter, requ
 	}
 	err := route.parts.checkRequest(request, route.operation)
 	if err == nil {
+		request, err = applyTimeoutHeader(request)
+	}
+	if err == nil {
 		err = g.checkClusterID(request.Context(), request.Header[clusterIDHeader])
 	}
 	if err != nil {

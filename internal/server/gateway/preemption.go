@@ -36,6 +36,7 @@ func (b *budget) newPreemptibleContext(ctx context.Context, lacksQuorum func() b
 // newWriteContext returns the context for writing mutations, which hold a lease of b if they are large.
 func (b *budget) newWriteContext(ctx context.Context, store *kvclient.Client, mutations ...kvclient.Mutation) (_ context.Context, release func()) {
 	size := estimateMutationMemory(mutations)
+	ctx = addCallerDeadline(ctx, size)
 	if size <= maxUnleasedSize {
 		return ctx, func() {}
 	}

@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import ssl
+import time
 import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from ._pool import SocketPool
 from ._socket import LimitedSocket, TimeLimit
 
 _MAX_RESPONSE_SIZE = 32 << 20
+_MAX_TIMEOUT_MS = 24 * 3600 * 1000
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 # With TLS 1.3, these arrive in place of the first response, from a node that has read no request.
 _CERTIFICATE_ALERTS = ("ALERT_BAD_CERTIFICATE", "ALERT_CERTIFICATE_", "ALERT_UNKNOWN_CA", "ALERT_UNSUPPORTED_CERTIFICATE")
@@ -71,7 +73,9 @@ class Sender:
             socket.limit = limit
             connection = http.client.HTTPConnection(host, port)
             connection.sock = socket
-            headers = {**request.headers, "Telwick-Cluster-Id": cluster_id} if cluster_id else request.headers
+            headers = {**request.headers, "Telwick-Cluster-Id": cluster_id} if cluster_id else {**request.headers}
+            if request.is_write:  # An overloaded node then refuses the write before its outcome would be unknown.
+                headers["Telwick-Timeout-Ms"] = str(min(max(int(1000 * (limit.deadline - time.monotonic())), 1), _MAX_TIMEOUT_MS))
             try:
                 connection.request(request.method, request.target, request.body, headers)
                 is_sent = True

@@ -17,6 +17,10 @@ _Result = TypeVar("_Result")
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 2.0
 _DEFER_SECONDS = 1.0
+# After "overloaded", the backoff is at least the time in which a node drains its queue.
+_OVERLOAD_BACKOFF_SECONDS = 0.25
+# No attempt then starts in the second half of the timeout, or in this much at its end if that is less.
+_OVERLOAD_RESERVE_SECONDS = 1.0
 # No attempt starts in this share of the timeout: a write that it interrupted would have an unknown outcome.
 _FINAL_TIMEOUT_SHARE = 0.1
 # Another endpoint may accept a request that one has refused with these codes.
@@ -92,9 +96,13 @@ class Transport:
         while True:
             try:
                 return attempt()
-            except UnavailableError:
+            except UnavailableError as error:
+                if error.code == "overloaded":
+                    backoff_seconds = max(backoff_seconds, _OVERLOAD_BACKOFF_SECONDS)
                 delay_seconds = random.uniform(0.5, 1) * backoff_seconds
-                if not self.can_retry(limit, delay_seconds) or time.monotonic() >= end_time:
+                reserved_seconds = min(self._timeout_seconds / 2, _OVERLOAD_RESERVE_SECONDS)
+                is_late = error.code == "overloaded" and time.monotonic() + delay_seconds > limit.deadline - reserved_seconds
+                if is_late or not self.can_retry(limit, delay_seconds) or time.monotonic() >= end_time:
                     raise
             time.sleep(delay_seconds)
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
