@@ -31,54 +31,52 @@ func (u *commitUpdate) replace(message *raftpb.Message, tick uint64) {
 	u.message = message
 }
 
-func (g *Group) canDelayCommitUpdate(recipient *remoteReplica) bool {
-	return recipient.isCurrent(g.commitIndex) && g.remotes.hasStandby() && !recipient.commitUpdate.isDue
+func (r *Replicator) canDelayCommitUpdate(recipient *remoteReplica) bool {
+	return recipient.isCurrent(r.commitIndex) && r.remotes.hasStandby() && !recipient.commitUpdate.isDue
 }
 
 // limitCommitIndex either removes the commit index from an append, or lets the append replace the update.
-func (g *Group) limitCommitIndex(recipient *remoteReplica, message *raftpb.Message) {
+func (r *Replicator) limitCommitIndex(recipient *remoteReplica, message *raftpb.Message) {
 	update := &recipient.commitUpdate
 	update.withheldSize += sumDataSizes(message.Entries)
-	isRecent := update.message != nil && update.startTick == g.environment.Tick && update.withheldSize < maxWithheldSize
-	if isRecent && len(message.Entries) > 0 && message.GetCommit() == update.message.GetCommit() && g.canDelayCommitUpdate(recipient) {
+	isRecent := update.message != nil && update.startTick == r.environment.Tick && update.withheldSize < maxWithheldSize
+	if isRecent && len(message.Entries) > 0 && message.GetCommit() == update.message.GetCommit() && r.canDelayCommitUpdate(recipient) {
 		message.Commit = nil
 	} else {
 		*update = commitUpdate{}
 	}
 }
 
-// tickCommitUpdates sends the updates that no append has replaced in time.
-func (g *Group) tickCommitUpdates() {
-	for _, recipient := range g.remotes.replicas {
-		if update := &recipient.commitUpdate; update.message != nil && (g.environment.Tick >= update.startTick+commitUpdateTicks || !g.canDelayCommitUpdate(recipient)) {
-			g.sendCommitUpdate(recipient, FlushLazily)
-		}
+// tickCommitUpdate sends an update that no append has replaced in time.
+func (r *Replicator) tickCommitUpdate(recipient *remoteReplica) {
+	if update := &recipient.commitUpdate; update.message != nil && (r.environment.Tick >= update.startTick+commitUpdateTicks || !r.canDelayCommitUpdate(recipient)) {
+		r.sendCommitUpdate(recipient, FlushLazily)
 	}
 }
 
-func (g *Group) sendCommitUpdates() {
-	for _, recipient := range g.remotes.replicas {
-		g.sendCommitUpdate(recipient, FlushAfterRound)
+func (r *Replicator) sendCommitUpdates() {
+	for _, recipient := range r.remotes.replicas {
+		r.sendCommitUpdate(recipient, FlushAfterRound)
 	}
 }
 
-func (g *Group) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
+func (r *Replicator) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
 	switch message := recipient.commitUpdate.message; {
 	case message == nil:
-	case message.GetCommit() <= g.syncedIndex:
+	case message.GetCommit() <= r.syncedIndex:
 		recipient.commitUpdate = commitUpdate{}
-		g.sendLazyAppend(recipient, message, flush)
+		r.sendLazyAppend(recipient, message, flush)
 	default:
 		recipient.commitUpdate.isDue = true
 	}
 }
 
 // advanceSyncedIndex sends the commit updates that have waited for the leader's own sync.
-func (g *Group) advanceSyncedIndex(index uint64) {
-	g.syncedIndex = index
-	for _, recipient := range g.remotes.replicas {
+func (r *Replicator) advanceSyncedIndex(index uint64) {
+	r.syncedIndex = index
+	for _, recipient := range r.remotes.replicas {
 		if recipient.commitUpdate.isDue {
-			g.sendCommitUpdate(recipient, FlushAfterRound)
+			r.sendCommitUpdate(recipient, FlushAfterRound)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (g *Group) ProposeCut(pauseID uint64) (isProposed bool) {
 	if !g.pause.isPaused || g.getLeaderTerm() != g.pause.term || g.proposeControl(&pb.Command{CutPauseId: pauseID}) != nil {
 		return false
 	}
-	g.FlushStandby()
+	g.replicator.flushStandbys()
 	return true
 }
 

@@ -153,8 +153,8 @@ func (g *Group) finishDescriptorChange() {
 	g.effects.addEvent(DescriptorChanged)
 	g.effects.NeedsAdvance = true
 	g.move.reset(g.environment.Tick, g.commitIndex)
-	g.FlushStandby()
-	g.sendCommitUpdates()
+	g.replicator.flushStandbys()
+	g.replicator.sendCommitUpdates()
 	if leader := g.descriptor.FindMember(g.leaderID); leader.GetRole() == pb.Role_ROLE_LEARNER && !g.IsLeader() {
 		g.forgetLeader()
 	}

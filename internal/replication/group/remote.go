@@ -96,8 +96,6 @@ type remoteReplicaSet struct {
 	replicas []*remoteReplica
 	// deferredAppendResponse is the newest answer to the leader's appends, while apply lags.
 	deferredAppendResponse *raftpb.Message
-	// standbyResumeTick is the first tick at which a follower may be a standby.
-	standbyResumeTick uint64
 }
 
 // find returns the replica, or nil. Current members are usually the last elements.

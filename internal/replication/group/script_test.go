@@ -263,10 +263,10 @@ func (n *testNode) sendRequest(t *testing.T, r *testReplica, command *datadriven
 		}
 	case "hedge":
 		for _, hedge := range r.hedges {
-			if r.IsHedgePending(hedge) {
-				n.environment.LateNodeIDs = append(n.environment.LateNodeIDs, r.ListAwaitedFollowers(hedge)...)
-				n.trace("replies", r.PartitionID(), "late: %v", r.ListAwaitedFollowers(hedge))
-				r.RunHedge(hedge)
+			if r.Replicator().IsHedgePending(hedge) {
+				n.environment.LateNodeIDs = append(n.environment.LateNodeIDs, r.Replicator().ListAwaitedFollowers(hedge)...)
+				n.trace("replies", r.PartitionID(), "late: %v", r.Replicator().ListAwaitedFollowers(hedge))
+				r.Replicator().RunHedge(hedge)
 			}
 		}
 		r.hedges = nil

@@ -9,53 +9,11 @@ import (
 
 // sendRaftMessage sends or delays message.
 func (g *Group) sendRaftMessage(message *raftpb.Message) {
-	recipient := g.remotes.find(message.GetTo())
-	if recipient.isStandby {
-		isDeferred := g.deferToStandby(recipient, message)
-		if isDeferred {
-			return
-		}
-	}
-	switch {
-	case message.GetType() == raftpb.MsgApp:
-		g.scheduleAppend(recipient, message)
-	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
+	if recipient := g.remotes.find(message.GetTo()); message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
 		g.sendAcknowledgement(recipient, message)
-	case isReadHeartbeat(message) && g.canDelayCommitUpdate(recipient):
-		g.addRaftMessage(recipient, message, FlushAfterRound)
-	default:
-		g.sendCommitUpdate(recipient, FlushLazily)
-		g.addRaftMessage(recipient, message, FlushAfterRound)
-	}
-}
-
-// scheduleAppend delays the empty appends, for which no write waits: a commitUpdate, or the one that follows
-// each heartbeat and only finds out whether others were lost.
-func (g *Group) scheduleAppend(recipient *remoteReplica, message *raftpb.Message) {
-	recipient.omitRepeatedEntries(message)
-	isEmpty := len(message.Entries) == 0
-	isCommitUpdate := isEmpty && message.GetCommit() > recipient.sentCommitIndex
-	isRepetition := isEmpty && message.GetIndex() == recipient.sentIndex
-	recipient.recordAppend(message)
-	if isCommitUpdate {
-		recipient.commitUpdate.replace(message, g.environment.Tick)
-		return
-	}
-	if isRepetition && recipient.matchIndex >= message.GetIndex() && g.canDelayCommitUpdate(recipient) {
-		return
-	}
-	g.limitCommitIndex(recipient, message)
-	if isRepetition && !g.isTransferringLeadership() {
-		g.sendLazyAppend(recipient, message, FlushLazily)
 	} else {
-		g.addRaftMessage(recipient, message, FlushAfterRound)
+		g.replicator.send(recipient, message)
 	}
-}
-
-// sendLazyAppend sends an append whose acknowledgement nothing waits for.
-func (g *Group) sendLazyAppend(recipient *remoteReplica, message *raftpb.Message, flush FlushPolicy) {
-	message.Context = lazyContext
-	g.addRaftMessage(recipient, message, flush)
 }
 
 func (g *Group) sendAcknowledgement(leader *remoteReplica, message *raftpb.Message) {
@@ -100,10 +58,9 @@ func (g *Group) addRaftMessage(recipient *remoteReplica, message *raftpb.Message
 	}
 	// Two followers can commit an entry that the leader then loses in a crash. If one of them has
 	// excluded the other, its fence asks only the leader, so nobody may learn of such a commit.
-	if message.GetCommit() > g.syncedIndex {
-		message.Commit = new(g.syncedIndex)
+	if message.GetCommit() > g.replicator.syncedIndex {
+		message.Commit = new(g.replicator.syncedIndex)
 	}
-	recipient.isReadAwaited = recipient.isReadAwaited || isReadHeartbeat(message)
 	g.fence.markMissingEvidence(message, g.unsynced.finishedID)
 	addressed := envelope.Envelope{PartitionID: g.partitionID, FromReplicaID: g.replicaID, ToReplicaID: recipient.replicaID, Raft: message}
 	g.effects.Messages = append(g.effects.Messages, Message{addressed, recipient.nodeID, flush})

@@ -33,7 +33,7 @@ type pendingHedge struct {
 }
 
 func (p *pendingHedge) isPending() bool {
-	return p.replica.isRunning() && p.replica.group.IsHedgePending(p.hedge)
+	return p.replica.isRunning() && p.replica.group.Replicator().IsHedgePending(p.hedge)
 }
 
 func (q *hedgeQueue) setTarget(target time.Duration) {
@@ -54,7 +54,7 @@ func (q *hedgeQueue) startTimers(now time.Time) {
 	count := 0
 	for _, pending := range q.unsynced {
 		isPending := pending.isPending()
-		if isPending && !pending.replica.group.IsHedgeSynced(pending.hedge) {
+		if isPending && !pending.replica.group.Replicator().IsHedgeSynced(pending.hedge) {
 			break
 		}
 		if isPending {
@@ -73,7 +73,7 @@ func (q *hedgeQueue) observeAnswers(finished *pendingHedge, now time.Time) {
 	if q.late.IsEmpty() || finished.hedge == (group.Hedge{}) {
 		return
 	}
-	for nodeID := range finished.replica.group.ListActiveFollowers {
+	for nodeID := range finished.replica.group.Replicator().ListActiveFollowers {
 		q.late.ObserveAnswer(finished.startTime, now, nodeID, finished.hedge.Index != 0)
 	}
 }
@@ -112,7 +112,7 @@ func (l *loop) runDueHedges(queue *[]pendingHedge, now time.Time) (dueTime time.
 			dueTime = pending.dueTime
 			break
 		}
-		for _, nodeID := range pending.replica.group.ListAwaitedFollowers(pending.hedge) {
+		for _, nodeID := range pending.replica.group.Replicator().ListAwaitedFollowers(pending.hedge) {
 			l.replaceFollower(nodeID, now, pending.hedge.Index != 0)
 		}
 		l.runHedge(pending)
@@ -130,7 +130,7 @@ func (l *loop) replaceFollower(nodeID uint64, now time.Time, isWrite bool) {
 	}
 	for _, queue := range [][]pendingHedge{q.writes, q.reads, q.unsynced} {
 		for i := range queue {
-			if pending := &queue[i]; slices.Contains(pending.replica.group.ListAwaitedFollowers(pending.hedge), nodeID) {
+			if pending := &queue[i]; slices.Contains(pending.replica.group.Replicator().ListAwaitedFollowers(pending.hedge), nodeID) {
 				l.runHedge(pending)
 			}
 		}
@@ -143,7 +143,7 @@ func (l *loop) runHedge(pending *pendingHedge) {
 	pending.hedge = group.Hedge{}
 	if isPending {
 		l.metrics.hedges.Inc()
-		pending.replica.group.RunHedge(hedge)
+		pending.replica.group.Replicator().RunHedge(hedge)
 		l.runEffects(pending.replica)
 	}
 }
