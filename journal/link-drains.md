@@ -1,5 +1,7 @@
 # A link limit that tests its cause
 
+[send-window.md](send-window.md) replaces this controller.
+
 ## The problem
 
 With a one-way delay that alternated between 0.5 and 3 ms every 200 ms, and no limit on bandwidth, scans fell from 210 to 2 MB/s. Each slow phase was five delayed

@@ -1,6 +1,6 @@
 # Filling the link without a queue
 
-`link-drains.md` replaces the detection and the decrease that this entry describes. The signal and the steps remain.
+[send-window.md](send-window.md) replaces this controller. `link-drains.md` replaces the detection and the decrease that this entry describes. The signal and the steps remain.
 
 ## Problem
 
