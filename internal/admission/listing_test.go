@@ -48,3 +48,23 @@ func TestUnpacedListingsGetTheShareOfOneClass(t *testing.T) {
 		require.InEpsilon(t, busyTimes[ClassPage], busyTimes[ClassRepair], 0.05)
 	})
 }
+
+func TestListingsYieldOnlyBeyondTheirForegroundShare(t *testing.T) {
+	const sliceTime, duration = 500 * time.Microsecond, 2 * time.Second
+	for pause, expectedShare := range map[time.Duration]float64{0: foregroundListingShare, 19 * sliceTime: 0.05} {
+		synctest.Test(t, func(t *testing.T) {
+			s, yieldCount := newTestScheduler(t, Config{WorkerCount: 1}), 0
+			s.timeSlicer = &timeSlicer{yield: func() { yieldCount++ }}
+			var foregroundTime time.Duration
+			for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(pause) {
+				if s.IsForeground(ClassListing) {
+					foregroundTime += sliceTime
+				}
+				require.NoError(t, s.Run(t.Context(), ClassListing, func() { time.Sleep(sliceTime) }))
+				require.False(t, s.IsForeground(ClassPage))
+			}
+			require.LessOrEqual(t, foregroundTime.Seconds()/duration.Seconds(), 1.05*expectedShare)
+			require.Equal(t, pause == 0, yieldCount > 0)
+		})
+	}
+}

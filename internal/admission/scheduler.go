@@ -61,6 +61,7 @@ type Config struct {
 type Scheduler struct {
 	memory, pageSlots *fairSemaphore
 	listingMemory     *fairSemaphore
+	listingTime       *foregroundBudget
 	runQueue          runQueue
 	backlogSource     atomic.Pointer[func() Backlog]
 	hasLateRewrites   atomic.Bool
@@ -81,6 +82,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{
 		memory:        newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget)),
 		listingMemory: newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget) / ListingMemoryDivisor),
+		listingTime:   newForegroundBudget(),
 		pageSlots:     newFairSemaphore(int64(workerCount + extraPageSlotCount)),
 		link:          newLink(config),
 		// A fixed count does not depend on the machine, so that a simulation replays.

@@ -39,6 +39,8 @@ type PageOptions struct {
 	KnownCodes map[symbols.ID]symbols.Set
 	// IsLocal leaves recent writes uncompressed, for a page that this process decodes.
 	IsLocal bool
+	// IsForeground keeps a page of rows from yielding to other work.
+	IsForeground bool
 	// MaxRecords and MaxBytes bound the records and their key and value bytes; 0 means no bound.
 	// A page admits one record of any size.
 	MaxRecords, MaxBytes int
@@ -132,8 +134,12 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 	defer c.close()
 	var usage pageUsage
 	var previous block.Row
+	readRow := c.next
+	if b.options.IsForeground {
+		readRow = c.nextWithoutYield
+	}
 	for {
-		row, err := c.next()
+		row, err := readRow()
 		if row == nil {
 			return b.interval.End, err
 		}

@@ -80,9 +80,10 @@ func (c *countedConn) admitStep(size int) int {
 	if !b.hasSendState {
 		size = min(size, minTransferRate) // A transferMeter sees progress only between writes.
 	}
-	scheduler.YieldIfDue()
+	class := admission.Class(b.class.Load())
+	scheduler.YieldInClass(class)
 	// It fails only when the node stops or reopens its data, which ends all pacing.
-	if admittedSize, err := b.flow.Acquire(context.Background(), admission.Class(b.class.Load()), size); err == nil {
+	if admittedSize, err := b.flow.Acquire(context.Background(), class, size); err == nil {
 		size = admittedSize
 	}
 	b.unadmittedSize.Add(-min(int64(size), b.unadmittedSize.Load()))

@@ -13,6 +13,7 @@ func (b *pageBuild) readPage() (body *page.Body, deletions page.Deletions, next 
 	options.IsLocal = b.isLocal
 	if b.class == admission.ClassListing {
 		limitToListing(&options)
+		options.IsForeground = b.Scheduler.IsForeground(b.class)
 	}
 	since := b.request.Changes
 	if !isTrusted(since, b.ClusterID, b.reader.GetWatermark()) || !b.reader.Continues(since) {

@@ -66,7 +66,7 @@ func (r *response) sendAdmittedSteps(ctx context.Context) error {
 
 func (r *response) runSteps() {
 	for r.runStep() {
-		r.Scheduler.YieldIfDue()
+		r.Scheduler.YieldInClass(r.class)
 	}
 }
 
