@@ -15,26 +15,26 @@ type requestRecord struct {
 // requestList holds consecutive records of a requestTable.
 type requestList struct {
 	records []requestRecord
-	// indexes holds the index of each record, plus removedCount.
-	indexes      map[requestID]int
-	removedCount int
+	index   requestIndex
+	// hasFence is true if a record with pb.FenceSequence was added. Every write looks for one.
+	hasFence bool
 	// failedOrdinals has an entry only for a request with a failed condition.
 	failedOrdinals map[requestID][]uint32
-	// peakCount is the most records that the list has had. A map keeps the memory of its peak.
+	// peakCount is the most records that the list has had. The array and the index keep the memory of their peak.
 	peakCount int
-	// isShared is true if copies of the list may exist. Its array and maps are then immutable.
+	// isShared is true if copies of the list may exist. Its array, index and map are then immutable.
 	isShared bool
 	// origin, if not nil, keeps the entry of sharedChunks from which the list was copied.
 	origin *requestList
 }
 
 func newRequestList(records []*pb.RequestRecord) requestList {
-	list := requestList{
-		records: make([]requestRecord, 0, len(records)), indexes: make(map[requestID]int, len(records)), failedOrdinals: map[requestID][]uint32{},
+	list := requestList{records: make([]requestRecord, len(records)), failedOrdinals: map[requestID][]uint32{}}
+	for i, exported := range records {
+		list.records[i], _ = importRecord(exported)
+		list.describeRecord(list.records[i].id, exported.FailedOrdinals)
 	}
-	for _, record := range records {
-		list.addRecord(importRecord(record))
-	}
+	list.index = newRequestIndex(list.records)
 	return list
 }
 
@@ -56,30 +56,38 @@ func (l *requestList) appendExported(exported []*pb.RequestRecord, first, limit 
 }
 
 func (l *requestList) findResult(id requestID) (result writeResult, isFound bool) {
-	index, isFound := l.indexes[id]
-	if !isFound || index < l.removedCount {
+	if id.sequence == pb.FenceSequence && !l.hasFence {
 		return writeResult{}, false
 	}
-	return writeResult{baseVersion: l.records[index-l.removedCount].baseVersion, failedOrdinals: l.failedOrdinals[id]}, true
+	record := l.index.find(id, l.records)
+	if record == nil {
+		return writeResult{}, false
+	}
+	return writeResult{baseVersion: record.baseVersion, failedOrdinals: l.failedOrdinals[id]}, true
 }
 
 // addRecord requires a list that is not shared.
 func (l *requestList) addRecord(record requestRecord, failedOrdinals []uint32) {
-	l.indexes[record.id] = l.removedCount + len(l.records)
+	if l.index.isFull() {
+		l.index = newRequestIndex(l.records)
+	}
+	l.index.add(record.id)
 	l.records = append(l.records, record)
-	l.peakCount = max(l.peakCount, len(l.records))
+	l.describeRecord(record.id, failedOrdinals)
+}
+
+func (l *requestList) describeRecord(id requestID, failedOrdinals []uint32) {
+	l.peakCount, l.hasFence = max(l.peakCount, len(l.records)), l.hasFence || id.sequence == pb.FenceSequence
 	if len(failedOrdinals) > 0 {
-		l.failedOrdinals[record.id] = failedOrdinals
+		l.failedOrdinals[id] = failedOrdinals
 	}
 }
 
 func (l *requestList) removeOldest() {
-	if id := l.records[0].id; !l.isShared {
-		delete(l.indexes, id)
-		delete(l.failedOrdinals, id)
+	if !l.isShared {
+		delete(l.failedOrdinals, l.records[0].id)
 	}
 	l.records = l.records[1:]
-	l.removedCount++
 }
 
 // shrinkIfSparse frees the memory of removed records. A shared list waits until it is small, because every sharer copies it.
