@@ -20,6 +20,8 @@ const (
 	minSwitchGainDivisor = 20
 	// The shared table also spares each replica the encoding of each write, so another must save 1/sharedGainDivisor.
 	sharedGainDivisor = 10
+	// A trial costs a twentieth of a rewrite that copies its records, so a file with the shared table has one in sharedTrialInterval rewrites.
+	sharedTrialInterval = 4
 	// The number of segments' bytes between two trainings doubles up to maxTrainingInterval. It has that
 	// value at once if a table in use beats column blocks.
 	maxTrainingInterval = 128
@@ -47,6 +49,13 @@ func (t *tableSelector) selectTable(view *View, fileBytes int64) (selected *symb
 	}
 	if err != nil {
 		return nil, newUnreadableError(view.span.Interval, err)
+	}
+	// The checksum draws the files that repeat their trial.
+	if current != nil && view.segments[0].file.IndexChecksum%sharedTrialInterval != 0 {
+		if shared := view.reader.getSharedTableSource().GetTable(); shared != nil && shared.ID() == current.ID() {
+			view.reader.metrics.reusedTables.Inc()
+			return shared.Extend(current), nil
+		}
 	}
 	trialSize := min(trialSampleSize, fileBytes/4)
 	rows, err := view.sampleRecords(view.span.Interval, trialSize, sizes.Segment)
