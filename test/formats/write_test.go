@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/block"
@@ -24,6 +25,8 @@ import (
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -117,23 +120,42 @@ func writeDataFixtures(t *testing.T, directory string) {
 	runTar(t, "-czf", filepath.Join(directory, dataArchive), "-C", dataDirectory, "db1", "db2", "db3")
 }
 
-// storeEncodedRows overwrites records with their own values, until memtables are flushed.
+// storeEncodedRows overwrites records with their own values, until memtables are flushed and the client encodes them.
+// Only the log has the last of those writes, which follow a deletion.
 func storeEncodedRows(t *testing.T, dataDirectory string) {
-	sizes := map[testhook.Size]int64{testhook.MemtableSize: 16 << 10, testhook.RewriteSize: 1 << 40}
+	sizes := map[testhook.Size]int64{
+		testhook.MemtableSize: 16 << 10, testhook.RewriteSize: 1 << 40, testhook.DataBlockSize: 400, testhook.DataFileSize: 64 << 10,
+		testhook.SharedTableSavings: 1,
+	}
 	cluster, records := startStoredCluster(t, dataDirectory, &testhook.Hooks{Sizes: sizes}), buildRecords()
 	maps.DeleteFunc(records, func(key, _ string) bool { return !strings.HasPrefix(key, "key2") })
-	for range 40 {
+	for range 200 {
 		putRecords(t, cluster.store, records)
-		time.Sleep(50 * time.Millisecond) // Followers commit at intervals.
+		time.Sleep(50 * time.Millisecond) // Replicas commit at intervals.
 	}
+	require.NoError(t, cluster.store.Delete(t.Context(), []byte("key29")))
+	putRecords(t, cluster.store, records)
 	cluster.stop()
-	requireEncodedRows(t, filepath.Join(dataDirectory, "db1/v1/store"))
+	requireEncodedRows(t, filepath.Join(dataDirectory, "db1/v1"))
+}
+
+// requireEncodedWrites requires a log that only its partition's stored table can decode.
+func requireEncodedWrites(t *testing.T, logDirectory string, deltas *deltastore.Store) {
+	metadata, err := deltas.LoadMetadata()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(raftlog.Salvage(vfs.Default, logDirectory, func(error) {}), func(log *raftlog.SalvagedGroup) bool {
+		state, err := statemachine.Load(metadata[log.ID.PartitionID])
+		return err == nil && state.GetSharedTable() != nil && slices.ContainsFunc(log.Entries, func(entry *raftpb.Entry) bool {
+			writes := statemachine.DecodeEntry(entry).Command.GetWrites()
+			return entry.GetIndex() > state.AppliedIndex() && len(writes) > 0 && writes[0].TableId != 0
+		})
+	}), "no encoded write follows a stored table, so write the fixtures again")
 }
 
 // requireEncodedRows reads a copy of the store, which stays as its node has left it.
-func requireEncodedRows(t *testing.T, storeDirectory string) {
+func requireEncodedRows(t *testing.T, stateDirectory string) {
 	fs := vfs.NewMem()
-	_, err := vfs.Clone(vfs.Default, fs, filepath.Join(storeDirectory, "pebble"), "pebble")
+	_, err := vfs.Clone(vfs.Default, fs, filepath.Join(stateDirectory, "store/pebble"), "pebble")
 	require.NoError(t, err)
 	deltas, err := deltastore.Open(deltastore.Options{
 		FS: fs, Directory: "pebble", CacheSize: 32 << 20, MemtableSize: 4 << 20,
@@ -141,6 +163,7 @@ func requireEncodedRows(t *testing.T, storeDirectory string) {
 	})
 	require.NoError(t, err)
 	defer deltas.Close()
+	requireEncodedWrites(t, filepath.Join(stateDirectory, "log"), deltas)
 	// Before LoadSymbols, only raw rows decode.
 	err = deltas.VisitAllRows(func(deltastore.Generation, *block.Row) error { return nil })
 	require.ErrorIs(t, err, deltastore.ErrUndecodableRows,
