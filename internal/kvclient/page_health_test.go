@@ -105,6 +105,7 @@ func TestDefaultReadersKeepUpWithFixedOnesOnBusyNodes(t *testing.T) {
 			pageCounts[workerCount] = countPages(nodes)
 		})
 	}
+	t.Logf("pages by worker count: %v", pageCounts)
 	require.Greater(t, float64(pageCounts[0]), 0.75*float64(pageCounts[kvclient.MaxAutomaticReaders]))
 }
 
@@ -114,6 +115,7 @@ func TestPagesOfASaturatedLeaderGoToIdleFollowers(t *testing.T) {
 		m.loadKeys("key", 5000)
 		nodes := m.startPageNodes(t, 150*time.Millisecond, buildTime)
 		m.runJobs(t, 10, 4, duration)
+		t.Logf("%d pages", countPages(nodes))
 		require.Greater(t, float64(countPages(nodes)), 2.4*float64(duration/buildTime), "three replicas can serve three times the leader's pages")
 	})
 }
@@ -133,6 +135,7 @@ func TestSaturatedClusterReadsEachPageOnceFromItsLeader(t *testing.T) {
 		const jobCount, workerCount = 20, 9
 		requestsPerPage := m.runJobs(t, jobCount, workerCount, 30*time.Second)
 		pageCount := float64(countPages(nodes))
+		t.Logf("%.3f requests for each page, and %d of %.0f pages from followers", requestsPerPage, followerPageCount.Load(), pageCount)
 		assert.Less(t, requestsPerPage, 1.02+jobCount*workerCount/pageCount)
 		assert.Less(t, float64(followerPageCount.Load())/pageCount, 0.1)
 	})
