@@ -110,7 +110,7 @@ func TestDefaultReadersKeepUpWithFixedOnesOnBusyNodes(t *testing.T) {
 }
 
 func TestPagesOfASaturatedLeaderGoToIdleFollowers(t *testing.T) {
-	const buildTime, duration = 100 * time.Millisecond, 20 * time.Second
+	const buildTime, duration = 100 * time.Millisecond, 2 * time.Minute
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 5000)
 		nodes := m.startPageNodes(t, 150*time.Millisecond, buildTime)
