@@ -23,7 +23,7 @@ Writes and their background work take over half of a node's CPU time in `product
 of its unconverted files, which was 6% of the data on two nodes that I inspected. A restart still loses the mark; those files convert with their next rewrite.
 
 **The cache.** I expected no hits on cold data. But jobs follow the same hints, so in a log of cold splices about 45% repeated one within the last 8 MiB, 60% within 16 MiB and 75% within 32 MiB.
-The gain on cold data is barely above the error, because a hit still reads and hashes the block's delta rows. Counters of writes would avoid that, but
+[Stamps](page-floor.md) have since replaced the digest. With the digest, the gain on cold data is barely above the error, because a hit still reads and hashes the block's delta rows. Counters of writes would avoid that, but
 must be ordered with every view, and a mistake there is a stale record. A digest of all inputs cannot go stale. Without shared reads, the cache costs one more copy of a block.
 
 - The ring was at first one allocation of 32 MiB. Two of three runs then had a p99 of 38 and 56 ms, probably from clearing it. It now grows in chunks of 64 KiB.
