@@ -51,7 +51,7 @@ func divideCPUs(allowed []uint64, nodeCount, coresPerNode int) Placement {
 	}
 	rest := allowed[serverCount:]
 	placement := Placement{serverCPUs: slices.Collect(slices.Chunk(allowed[:serverCount], coresPerNode)), WriterCPUs: rest, ScannerCPUs: rest}
-	if writerCount := min(3, max(1, len(rest)/4)); len(rest) > writerCount {
+	if writerCount := min(8, max(1, len(rest)/3)); len(rest) > writerCount {
 		placement.WriterCPUs, placement.ScannerCPUs = rest[:writerCount], rest[writerCount:]
 	}
 	return placement
