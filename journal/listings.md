@@ -22,7 +22,7 @@ The gateway asks the leader to refuse a page that is no listing. It would otherw
 ## Yields were the tail
 
 With its own memory and class, an HTTP listing was still slow. A yield is exclusive on one core, and a listing is woken by the poll of another goroutine's yield, so it always met a held lock.
-It then waited in line with every decoder and writer of the gateway, about four times in all.
+It then waited in line with every decoder and writer of the gateway, at each of its steps. I inferred that from the code, and only measured the remedy.
 
 Beside 40 HTTP jobs, with all clients on one CPU of a busy machine, alternating; p50 and p99 in ms:
 

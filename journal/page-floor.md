@@ -40,7 +40,7 @@ A property test reads views and pins of different moments in any order, and a se
 | Keys only; hits | 239 | 7 |
 | Keys only; misses | 260 | 228 |
 
-A miss got cheaper mostly because a row that replaces a record reuses its stored key, and a new key stays raw. Encoding each key had needed the matcher, which is never in the processor's cache.
+By the earlier profile, a miss got cheaper mostly because a row that replaces a record reuses its stored key, and a new key stays raw. Encoding each key had needed the matcher, which is never in the processor's cache.
 A keys-only page is made of ordinary blocks with empty values, so clients of 0.3.0 decode it.
 
 Hits read no delta row, so they no longer bring a rewrite nearer. That is right: the rewrite would save them nothing.
