@@ -62,6 +62,12 @@ of 48 to 100 KiB took 0.5 to 1.3 ms of a round that had replies or an acknowledg
 | Syncs a second and node, in about 203 cycles | 320 | 230 |
 | Demotions a second and node | 17 | 4 |
 
+## Outdated routes
+
+The quiet `night` had a p99 of 8 to 11.5 ms, and 0.3 to 1% of its writes were slow although no leader had seen them as slow. After each split, each of the 128 clients is refused once.
+That refusal leaves as a cycle starts, so the retry waited for a whole further period. A retry after a redirect now waits for no cycle. On virtual time, with 32 clients, that took the
+longest write after a split from 10.0 to 5.8 ms. Marking it as sequential needs no new field, but would keep a partition without a standby for as long as clients miss.
+
 ## Messages and allocations
 
 | `BenchmarkSteadyWrites`, shared | 0.3.0 | With the cycle, and values that the client encodes |

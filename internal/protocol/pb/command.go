@@ -147,6 +147,8 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.OtherPartKeys = append(r.OtherPartKeys, f.bytes)
 	case 76<<3 | fixed64Tag:
 		r.GrantToken = f.integer
+	case 95<<3 | varintTag:
+		r.IsRedirected = f.integer != 0
 	case 105<<3 | fixed64Tag:
 		r.TableId = f.integer
 	case 106<<3 | fixed64Tag:

@@ -1128,6 +1128,8 @@ type WriteRequest struct {
 	GrantRequest  *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
 	// Unless it is 0, only the leader that has issued this token, and not revoked it, proposes the request. The leader clears it too.
 	GrantToken uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	// An earlier attempt has waited for a cycle of the wrong leader or partition, so this one waits for none. The leader clears it too.
+	IsRedirected bool `protobuf:"varint,95,opt,name=is_redirected,json=isRedirected,proto3" json:"is_redirected,omitempty"`
 	// The ID of the symbol table of the encoded values, or 0. From feature level 2.
 	TableId uint64 `protobuf:"fixed64,105,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The XXH3 of the last encoded value before its encoding, seeded with the result for the previous ones or 0. The leader clears it too.
@@ -1259,6 +1261,13 @@ func (x *WriteRequest) GetGrantToken() uint64 {
 		return x.GrantToken
 	}
 	return 0
+}
+
+func (x *WriteRequest) GetIsRedirected() bool {
+	if x != nil {
+		return x.IsRedirected
+	}
+	return false
 }
 
 func (x *WriteRequest) GetTableId() uint64 {
@@ -3144,7 +3153,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
 	"\aordinal\x18\x06 \x01(\rR\aordinal\x12\x19\n" +
-	"\braw_size\x18i \x01(\rR\arawSize\"\xa5\x05\n" +
+	"\braw_size\x18i \x01(\rR\arawSize\"\xca\x05\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -3161,7 +3170,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12C\n" +
 	"\rgrant_request\x18K \x01(\v2\x1e.telwick.internal.GrantRequestR\fgrantRequest\x12\x1f\n" +
 	"\vgrant_token\x18L \x01(\x06R\n" +
-	"grantToken\x12\x19\n" +
+	"grantToken\x12#\n" +
+	"\ris_redirected\x18_ \x01(\bR\fisRedirected\x12\x19\n" +
 	"\btable_id\x18i \x01(\x06R\atableId\x12%\n" +
 	"\x0evalue_checksum\x18j \x01(\x06R\rvalueChecksum\x12\x1d\n" +
 	"\n" +

@@ -21,7 +21,7 @@ const (
 
 func isDeferrable(request proto.Message) bool {
 	write, _ := request.(*pb.WriteRequest)
-	return len(write.GetMutations()) > 0 && !write.IsSequential && !write.IsBulk && proto.Size(write) <= maxDeferredSize
+	return len(write.GetMutations()) > 0 && !write.IsSequential && !write.IsRedirected && !write.IsBulk && proto.Size(write) <= maxDeferredSize
 }
 
 // findWriterConn returns the writer connection beside the one for key, or nil if that is not up. It dials one when that is due.
