@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -15,12 +18,41 @@ import (
 	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/verifyjob"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
+func (c *recoveryCluster) exportSegment(ctx context.Context, location string, options exportjob.ExportOptions) error {
+	output, err := blob.Open(ctx, location, time.Minute)
+	if err == nil && options.Base != nil {
+		options.CheckBaseLink = func(archive.BaseLink) error { return nil }
+		options.BaseLink, err = options.Base.NewLink(location)
+	}
+	if err == nil {
+		_, err = exportjob.Export(ctx, c.Store, output, options)
+	}
+	return err
+}
+
+func (c *recoveryCluster) requireExportEqualsCluster(location string) *archive.Export {
+	export, err := archive.OpenComplete(c.Context(), location, time.Minute)
+	require.NoError(c, err)
+	assert.True(c, export.IsConsistent)
+	_, problems, err := verifyjob.Verify(c.Context(), export, nil)
+	require.NoError(c, err)
+	require.Empty(c, problems)
+
+	expected := c.readValues()
+	result, err := c.runImport(export, c.newImportOptions(importjob.ImportDelete))
+	require.NoError(c, err)
+	assert.Zero(c, result.Written+result.Deleted)
+	require.Equal(c, expected, c.readValues())
+	return export
+}
+
 // exportWithShortCuts exports while every record is replaced twice: in the pass, and in the first update. Reading all
-// records takes more than twice max-cut-age. It returns the location, and the errors of the segments.
-func (c *recoveryCluster) exportWithShortCuts(format archive.Format, segmentCount int, base *archive.Export) (location string, errs []error) {
+// records takes more than twice max-cut-age. It returns the errors of the segments.
+func (c *recoveryCluster) exportWithShortCuts(ctx context.Context, location string, format archive.Format, segmentCount int, base *archive.Export) []error {
 	const keyCount, maxRate = 200, 5
 	require.NoError(c, c.Admin.SetSetting(c.Context(), "max-cut-age", "15s"))
 	var keys []string
@@ -28,19 +60,12 @@ func (c *recoveryCluster) exportWithShortCuts(format archive.Format, segmentCoun
 		keys = append(keys, fmt.Sprint("replaced", index))
 	}
 	c.replaceValues(keys, "first")
-	location, errs = c.TempDir(), make([]error, max(segmentCount, 1))
+	errs := make([]error, max(segmentCount, 1))
 	var segments sync.WaitGroup
 	for index := range errs {
-		output, err := blob.Open(c.Context(), location, time.Minute)
-		require.NoError(c, err)
 		options := exportjob.ExportOptions{Format: format, Base: base, Workers: 1, SilenceTimeout: time.Minute, Process: newJobProcess(index, segmentCount)}
-		if base != nil {
-			options.BaseLink, err = base.NewLink(location)
-			require.NoError(c, err)
-			options.CheckBaseLink = func(archive.BaseLink) error { return nil }
-		}
 		options.Limiter = ratelimit.New(maxRate / float64(len(errs)))
-		segments.Go(func() { _, errs[index] = exportjob.Export(c.Context(), c.Store, output, options) })
+		segments.Go(func() { errs[index] = c.exportSegment(ctx, location, options) })
 	}
 	time.Sleep(35 * time.Second)
 	c.replaceValues(keys, "second")
@@ -48,7 +73,7 @@ func (c *recoveryCluster) exportWithShortCuts(format archive.Format, segmentCoun
 	c.replaceValues(keys[:keyCount/4], "third")
 	c.replaceValues(keys[keyCount/4:keyCount/2], "")
 	segments.Wait()
-	return location, errs
+	return errs
 }
 
 func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
@@ -62,24 +87,11 @@ func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
 				if test.isIncremental {
 					base, _ = c.exportRecords()
 				}
-				location, errs := c.exportWithShortCuts(archive.FormatNative, test.segmentCount, base)
-				for _, err := range errs {
+				location := c.TempDir()
+				for _, err := range c.exportWithShortCuts(c.Context(), location, archive.FormatNative, test.segmentCount, base) {
 					require.NoError(c, err)
 				}
-				export, err := archive.OpenComplete(c.Context(), location, time.Minute)
-				require.NoError(c, err)
-				assert.True(c, export.IsConsistent)
-				assert.NotEmpty(c, export.EarlierUpdates)
-				_, problems, err := verifyjob.Verify(c.Context(), export, nil)
-				require.NoError(c, err)
-				require.Empty(c, problems)
-
-				expected := c.readValues()
-				options := c.newImportOptions(importjob.ImportDelete)
-				result, err := c.runImport(export, options)
-				require.NoError(c, err)
-				assert.Zero(c, result.Written+result.Deleted)
-				require.Equal(c, expected, c.readValues())
+				assert.NotEmpty(c, c.requireExportEqualsCluster(location).EarlierUpdates)
 			})
 		})
 	}
@@ -87,10 +99,37 @@ func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
 
 func TestJSONLinesExportFinishesIfItsPassOutlastsMaxCutAge(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		_, errs := c.exportWithShortCuts(archive.FormatJSONLines, 0, nil)
+		errs := c.exportWithShortCuts(c.Context(), c.TempDir(), archive.FormatJSONLines, 0, nil)
 		if errs[0] != nil {
 			require.ErrorContains(c, errs[0], "max-cut-age")
 		}
 		knownissue.ExpectFailure(c, errs[0])
+	})
+}
+
+// An increment reads the earlier updates, to count the deleted keys.
+func TestIncrementResumesIfTheUpdateThatItBuildsOnLosesAFile(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		base, _ := c.exportRecords()
+		location := c.TempDir()
+		ctx, cancel := context.WithCancel(c.Context())
+		defer cancel()
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				if _, err := os.Stat(filepath.Join(location, "segment-update-02.json")); err == nil {
+					cancel()
+				}
+			}
+		}()
+		require.ErrorIs(c, c.exportWithShortCuts(ctx, location, archive.FormatNative, 0, base)[0], context.Canceled)
+		paths, err := filepath.Glob(filepath.Join(location, jobtest.UpdateFiles))
+		require.NoError(c, err)
+		require.NotEmpty(c, paths)
+		for _, path := range paths {
+			require.NoError(c, os.Remove(path))
+		}
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "max-cut-age", "1h"))
+		require.NoError(c, c.exportSegment(c.Context(), location, exportjob.ExportOptions{Format: archive.FormatNative, Base: base}))
+		c.requireExportEqualsCluster(location)
 	})
 }

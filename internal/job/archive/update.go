@@ -148,7 +148,14 @@ func (u *Unfinished) OpenStateBefore(ctx context.Context, number, segmentIndex i
 	if err != nil {
 		return nil, err
 	}
+	listing, err := u.store.List(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, part := range parts {
+		if findLostFile(part.Files, listing) != nil {
+			break // ReadResult then voids the update.
+		}
 		state.applyUpdate(part)
 	}
 	return state, nil
