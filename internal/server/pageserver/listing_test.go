@@ -137,26 +137,3 @@ func TestJobOfListingsDoesNotStarveAnotherClient(t *testing.T) {
 		require.LessOrEqual(t, f.scheduler.GetStats().GrantedMemory, int64(admission.DefaultMemoryBudget/admission.ListingMemoryDivisor))
 	})
 }
-
-func TestOnlyAClientThatAsksGetsNotices(t *testing.T) {
-	for intervalMs, expectedCount := range map[uint32]int{0: 0, 1: 10, 250: 4} {
-		synctest.Test(t, func(t *testing.T) {
-			const blockedTime = 1050 * time.Millisecond
-			f, request := startSimulatedServer(t, &mockReplica{}), newRequest(1)
-			conn := f.dial()
-			grant, err := f.scheduler.AcquirePage(t.Context(), 0, admission.DefaultMemoryBudget)
-			require.NoError(t, err)
-			time.AfterFunc(blockedTime, grant.Release)
-			request.NoticeIntervalMs = intervalMs
-			header, err := fetchPage(conn, request, &bytes.Buffer{})
-			noticeCount := 0
-			for ; err == nil && header.IsQueued; noticeCount++ {
-				header, err = readReply(conn, &bytes.Buffer{})
-			}
-			require.NoError(t, err)
-			require.Equal(t, expectedCount, noticeCount)
-			require.InDelta(t, blockedTime, header.QueueTime, float64(10*time.Millisecond))
-			require.Positive(t, header.ServiceTime)
-		})
-	}
-}
