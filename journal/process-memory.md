@@ -89,3 +89,9 @@ Each waiting request then got its lease, read its body from the socket, was enco
 With 32 processors, the same puts from a Go client peaked at 383 and 390 MiB, against about 200 with 2. The node decodes each request before it refuses it, which allocates faster than the collector frees.
 Refusing large requests unread for 20 ms after a refusal gave 244 to 297 MiB and only 27 to 104 successful puts, and was not kept.
 One run each with 2, 4, 8 and 32 processors gave 200, 205, 205 and 368 MiB, and 121, 164, 196 and 183 puts. A node now uses at most one processor for each 32 MiB.
+
+## The collector's headroom
+
+At 5,000 writes/s, 56 MiB of headroom meant 0.8 to 1.6 collections a second, with mark phases of 13 to 29 ms. In a prototype, the write p99 without collections was 7.0 instead of 11.9 ms.
+The headroom first became a quarter of `--memory`. A night's load then held 570 MiB, and a killed node was noticed after 240 ms instead of 50, because Linux frees a process's memory before it closes its sockets, at about 0.2 ms for each MiB.
+The headroom is now the allocation of 8 s, up to that quarter.

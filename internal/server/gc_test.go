@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +19,12 @@ func TestGarbageFollowsMemoryAndFitsTheMemoryLimit(t *testing.T) {
 		require.Equal(t, expected, plan.garbage, "memory %d", memory)
 		require.Less(t, plan.garbage+plan.pages+plan.writes+plan.recentWrites+plan.logCache, computeMemoryLimit(memory), "memory %d", memory)
 	}
+}
+
+func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
+	const maxHeadroom = 992 << 20
+	for rate, expected := range map[uint64]uint64{0: minGCHeadroom, 30 << 20: 240 << 20, 1 << 30: maxHeadroom} {
+		require.Equal(t, expected, computeGCHeadroom(2*rate, 2*time.Second, maxHeadroom), "%d bytes/s", rate)
+	}
+	require.EqualValues(t, 32<<20, computeGCHeadroom(0, time.Second, 32<<20), "on the smallest node")
 }
