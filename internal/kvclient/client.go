@@ -70,14 +70,15 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 
-	discovery *rpc.Discovery
-	table     *directory.Table
-	lookups   *lookupState
-	health    nodeHealth
-	paths     pathTable
-	budget    *retry.Budget
-	calls     *wire.Pool
-	pageConns *pageConnPool
+	discovery  *rpc.Discovery
+	table      *directory.Table
+	lookups    *lookupState
+	health     nodeHealth
+	paths      pathTable
+	reconnects reconnectQueue
+	budget     *retry.Budget
+	calls      *wire.Pool
+	pageConns  *pageConnPool
 	// findLocalPages and exportLocalDirectory may be nil.
 	findLocalPages       func(wire.Target) LocalPages
 	exportLocalDirectory func() *pb.DirectoryUpdate

@@ -138,6 +138,8 @@ type exchange[Response reply] struct {
 	silentNodeID uint64
 	// refusingNodeID is the first node that refused a connection with a non-retryable error.
 	refusingNodeID uint64
+	// unreachedNodeID is the first node to which an attempt got no connection.
+	unreachedNodeID uint64
 	// refusal ends a write once no attempt is pending; see endAfterPendingAttempts.
 	refusal error
 }
@@ -341,11 +343,8 @@ func (e *exchange[Response]) finishAttempt(result attemptResult[Response]) pendi
 	if e.client.paths.getPath(attempt.target.NodeID).proxyAddress == attempt.target.ProxyAddress {
 		e.client.health.recordResult(attempt.target.NodeID, e.kind, time.Since(attempt.startTime), result.err)
 	}
-	if wire.IsNotSent(result.err) && pb.HasCode(result.err, pb.Code_CODE_UNAVAILABLE) {
-		if attempt.call.IsLarge() || e.kind == kindPage {
-			e.client.paths.requireLargeConnection(attempt.target)
-		}
-		e.client.startPathProbe(attempt.target.NodeID)
+	if wire.IsNotSent(result.err) && pb.HasCode(result.err, pb.Code_CODE_UNAVAILABLE) && (attempt.call.IsLarge() || e.kind == kindPage) {
+		e.client.paths.requireLargeConnection(attempt.target)
 	}
 	return attempt
 }
@@ -392,6 +391,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		e.countFailure(attempt.target.NodeID)
 	}
 	c.table.MergeRoutes(coded.Routes)
+	e.probeNeededPaths(attempt, err)
 	hasNewRoute, locateErr := e.checkForNewRoute(attempt.route)
 	if hasNewRoute || locateErr != nil {
 		return 0, locateErr
@@ -412,6 +412,10 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	// A refusal without a delay, as for an unusable symbol table, says nothing about the load.
 	if e.kind == kindWrite && coded.Code == pb.Code_CODE_OVERLOADED && coded.RetryAfterMs > 0 && !e.state.mayHaveEffect {
 		return e.handleOverload(err)
+	}
+	// Another replica holds the write until it knows the next leader.
+	if e.kind == kindWrite && coded.Code == pb.Code_CODE_UNAVAILABLE && len(coded.Routes) == 0 && len(e.failureCounts) == 1 && e.failureCounts[attempt.target.NodeID] == 1 {
+		return 0, nil
 	}
 	return e.getRetryDelay(err), nil
 }

@@ -218,7 +218,7 @@ func (c *Controller) runAction(ctx context.Context, partition *partitionState, e
 	var route *pb.Route
 	var err error
 	if action.LeaderNodeID != 0 {
-		request := &pb.TransferLeaderRequest{PartitionId: action.PartitionID, NodeId: action.LeaderNodeID}
+		request := &pb.TransferLeaderRequest{PartitionId: action.PartitionID, NodeId: action.LeaderNodeID, IsOptional: true}
 		_, err = rpc.CallLeader(ctx, c.config.Router, action.PartitionID, wire.MethodTransferLeader, request)
 		c.config.Logger.Debug("requested a leadership transfer", "partition_id", action.PartitionID, "node_id", action.LeaderNodeID, "error", err)
 	} else {

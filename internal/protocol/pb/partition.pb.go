@@ -2631,9 +2631,11 @@ func (x *ReadOnlyRequest) GetIsReadOnly() bool {
 }
 
 type TransferLeaderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The transfer only balances the leaders, so it is refused while it would delay writes.
+	IsOptional    bool `protobuf:"varint,115,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2680,6 +2682,13 @@ func (x *TransferLeaderRequest) GetNodeId() uint64 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *TransferLeaderRequest) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
 }
 
 type PartitionRequest struct {
@@ -3290,10 +3299,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\fis_read_only\x18\x03 \x01(\bR\n" +
-	"isReadOnly\"S\n" +
+	"isReadOnly\"t\n" +
 	"\x15TransferLeaderRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1f\n" +
+	"\vis_optional\x18s \x01(\bR\n" +
+	"isOptional\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xa1\x05\n" +
 	"\rReplicaReport\x12-\n" +

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/position"
 )
 
 // restartWithLogArchives undoes the default of the test cluster, in which an absent node needs a snapshot after 1 MiB.
@@ -74,6 +77,35 @@ func TestLogOfAnAbsentNodeIsFreedOnceItIsUselessOrTheDiskIsFull(t *testing.T) {
 				end(c, leaderID, absentID)
 				c.waitUntil("the archive is freed", func() bool { return c.getArchivedSize(leaderID) == 0 })
 			})
+		})
+	}
+}
+
+func TestBalancerGivesAReturningNodeNoLeadershipUntilItHasCaughtUp(t *testing.T) {
+	for _, missedMebibytes := range []int{0, 8} {
+		runCluster(t, 3, func(t *testing.T, c *testCluster) {
+			c.restartWithLogArchives()
+			// The other partition gets every write.
+			split := c.splitFirstPartition()
+			idleID := split.Left.Partition.PartitionId
+			if split.Left.Partition.Interval().Contains(position.OfKey([]byte("{tag}"))) {
+				idleID = split.Right.Partition.PartitionId
+			}
+			leaderID, absentID := c.waitForLeader(idleID).LeaderNodeId, c.listFollowers()[0]
+			time.Sleep(time.Second)
+			c.crashNode(absentID)
+			time.Sleep(time.Second)
+			for range 64 * missedMebibytes {
+				c.write(c.newPut("{tag}", strings.Repeat("x", 16<<10)))
+			}
+			c.network.LimitLink(formatHost(leaderID), formatHost(absentID), simnet.LinkLimits{BytesPerSecond: 1 << 20})
+			c.startNode(absentID)
+			startTime := time.Now()
+			c.waitUntil("the leader accepts the transfer", func() bool {
+				_, err := c.nodes[leaderID].service.transferLeader(t.Context(), &pb.TransferLeaderRequest{PartitionId: idleID, NodeId: absentID, IsOptional: true})
+				return err == nil
+			})
+			require.InDelta(t, max(2, missedMebibytes), time.Since(startTime).Seconds(), 1.5)
 		})
 	}
 }

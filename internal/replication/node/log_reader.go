@@ -33,6 +33,8 @@ type logReader struct {
 	// The queues are separate, so that a stalled store does not keep followers from catching up.
 	sends, applies logReadQueue
 	runningCount   int
+	// backgroundTicks holds, by node, when the last background read for one of its voters started.
+	backgroundTicks map[uint64]uint64
 	// onIdle, if not nil, keeps reads from starting until it has been called.
 	onIdle func()
 }
@@ -58,6 +60,7 @@ type logRead struct {
 func newLogReader(executor *executor, scheduler *admission.Scheduler, capacity int64, runEffects func(*replica)) *logReader {
 	return &logReader{
 		executor: executor, scheduler: scheduler, runEffects: runEffects, sends: logReadQueue{capacity: capacity}, applies: logReadQueue{capacity: capacity},
+		backgroundTicks: map[uint64]uint64{},
 	}
 }
 
@@ -132,6 +135,9 @@ func (r *logReader) startRead(read *logRead, tick uint64) {
 	request := read.request
 	if request.IsBackground {
 		request.MaxSize = min(request.MaxSize, uint64(r.scheduler.GetSendStepSize()))
+		if read.replica.group.Descriptor().FindMember(request.FollowerID).GetRole() != pb.Role_ROLE_LEARNER {
+			r.backgroundTicks[read.followerNodeID] = tick
+		}
 	}
 	prepared := read.replica.log.PrepareRead(request.Low, request.High, request.MaxSize)
 	read.size, read.startTick, read.isRunning = max(prepared.GetMemorySize(), minLogReadSize), tick, true

@@ -75,6 +75,10 @@ func (s *service) setReadOnly(ctx context.Context, request *pb.ReadOnlyRequest) 
 func (s *service) transferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.Empty, error) {
 	s.cutHold.wait(ctx)
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.Empty, error)) {
+		if request.IsOptional && l.isReturning(request.NodeId) {
+			done(nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d has just returned, or is catching up", request.NodeId))
+			return
+		}
 		isLessHealthy := l.health.IsBetterLeader(r.group.Descriptor(), l.config.NodeID, request.NodeId)
 		done(&pb.Empty{}, r.group.TransferLeadershipTo(request.NodeId, isLessHealthy))
 	})

@@ -1,0 +1,110 @@
+package kvclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	// A client dials one unreachable node in each interval of 1 to 2 times minReconnectInterval. That is well within
+	// the time for which a node that has returned gets no leadership.
+	minReconnectInterval = 750 * time.Millisecond
+	// It gives a node up after maxReconnectDuration, and all nodes after maxReconnectIdleTime without a request.
+	maxReconnectDuration = 15 * time.Minute
+	maxReconnectIdleTime = 10 * time.Second
+)
+
+// reconnectQueue holds the nodes that the client has failed to connect to. The first writes to a node that has returned would
+// otherwise wait for the handshakes of all its clients.
+type reconnectQueue struct {
+	mu sync.Mutex
+	// nodes is in the order of the next dials. A goroutine runs while it is not empty.
+	nodes []unreachedNode
+}
+
+type unreachedNode struct {
+	id          uint64
+	failureTime time.Time
+}
+
+// startReconnecting connects to nodeID in the background, once it is reachable.
+func (c *Client) startReconnecting(nodeID uint64) {
+	q := &c.reconnects
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if slices.ContainsFunc(q.nodes, func(node unreachedNode) bool { return node.id == nodeID }) {
+		return
+	}
+	if q.nodes = append(q.nodes, unreachedNode{nodeID, time.Now()}); len(q.nodes) == 1 {
+		go c.runReconnects(q.nodes[0])
+	}
+}
+
+func (c *Client) runReconnects(node unreachedNode) {
+	requestCount, requestTime := c.counters.requests.Load(), time.Now()
+	for hasNext := true; hasNext && wakeup.Sleep(c.lifetime, minReconnectInterval+rand.N(minReconnectInterval)) == nil; {
+		if count := c.counters.requests.Load(); count != requestCount {
+			requestCount, requestTime = count, time.Now()
+		}
+		isNeeded := time.Since(requestTime) < maxReconnectIdleTime && time.Since(node.failureTime) < maxReconnectDuration
+		node, hasNext = c.reconnects.advance(isNeeded && c.isStillUnreachable(node.id))
+	}
+}
+
+// isStillUnreachable opens the pooled connection to nodeID, unless that node has left or has a proxy.
+func (c *Client) isStillUnreachable(nodeID uint64) bool {
+	record := c.table.GetNode(nodeID)
+	if record == nil || !record.IsActive() || c.paths.getPath(nodeID).proxyAddress != "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(c.lifetime, wire.DialTimeout)
+	defer cancel()
+	return pb.HasCode(c.calls.Probe(ctx, wire.Target{Address: record.Address, NodeID: nodeID}, false), pb.Code_CODE_UNAVAILABLE)
+}
+
+// advance removes the first node, or moves it to the end if isKept. It returns the next.
+func (q *reconnectQueue) advance(isKept bool) (next unreachedNode, hasNext bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if isKept {
+		q.nodes = append(q.nodes, q.nodes[0])
+	}
+	if q.nodes = q.nodes[1:]; len(q.nodes) == 0 {
+		return next, false
+	}
+	return q.nodes[0], true
+}
+
+// probeNeededPaths follows the failure of attempt with err. After the first failed dial of a request it starts no probe: the node
+// has usually crashed, and all its clients would open tunnels through the nodes that are taking its work over.
+func (e *exchange[Response]) probeNeededPaths(attempt pendingAttempt, err error) {
+	c, earlierID := e.client, e.unreachedNodeID
+	if wire.IsNotSent(err) && pb.HasCode(err, pb.Code_CODE_UNAVAILABLE) {
+		c.startReconnecting(attempt.target.NodeID)
+		if earlierID == 0 && attempt.target.ProxyAddress == "" {
+			e.unreachedNodeID = attempt.target.NodeID
+			return
+		}
+		c.startPathProbe(attempt.target.NodeID)
+	}
+	if route, _ := e.locate(); pb.HasCode(err, pb.Code_CODE_NOT_LEADER) && route.GetLeaderNodeId() != 0 {
+		if c.health.isUnreachable(route.LeaderNodeId) {
+			c.startPathProbe(route.LeaderNodeId)
+		}
+	} else if earlierID != 0 {
+		c.startPathProbe(earlierID)
+	}
+}
+
+func (h *nodeHealth) isUnreachable(nodeID uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return time.Now().Before(h.nodes[nodeID].unreachableUntil)
+}
