@@ -155,8 +155,8 @@ func (t *logTruncator) retainForFollowers(l *loop) {
 		log.RetainEntries(raftlog.Retention{})
 		return
 	}
-	totalBytes, freeBytes := t.config.Disk.GetSpace()
-	spareSize := int64(freeBytes) - int64(limits.ComputeDiskReserve(totalBytes)) + log.GetSize() + log.GetArchivedSize()
+	totalBytes, freeBytes := t.config.Disk.GetSpace() // It counts the archive as free.
+	spareSize := int64(freeBytes) - int64(limits.ComputeDiskReserve(totalBytes)) + log.GetSize()
 	minAddress := log.GetStartAddress() + log.GetSize() - t.config.Hooks.GetSize(testhook.LogAbsenceSize, math.MaxInt64)
 	log.RetainEntries(raftlog.Retention{
 		NeededIndexes: l.listNeededEntries, AbsenceAddresses: slices.DeleteFunc(addresses, func(address int64) bool { return address < minAddress }),

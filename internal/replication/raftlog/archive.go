@@ -55,8 +55,8 @@ func (l *Log) RetainEntries(retention Retention) {
 	}
 }
 
-// GetArchivedSize returns the bytes of the released log files that are kept for followers.
-func (l *Log) GetArchivedSize() int64 { return l.GetStartAddress() - l.getArchiveAddress(0) }
+// GetArchivedSize returns the bytes of the released log files that are kept for followers. It is thread-safe.
+func (l *Log) GetArchivedSize() int64 { return l.archivedSize.Load() }
 
 // getArchiveAddress returns the start of the archived file at index, or the end of the last one.
 func (l *Log) getArchiveAddress(index int) int64 {
@@ -73,6 +73,7 @@ func (l *Log) trimArchive(neededAddress int64) {
 	for count < len(l.archivedFiles) && (l.archivedFiles[count].sequence <= expiredSequence || l.getArchiveAddress(count+1) <= neededAddress) {
 		count++
 	}
+	l.archivedSize.Store(l.GetStartAddress() - l.getArchiveAddress(count))
 	if count == 0 {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -57,6 +58,7 @@ type Log struct {
 	// archivedFiles precedes logFiles, in sequence order. The allocator closes them.
 	archivedFiles    []*logFile
 	maxArchivedFiles int
+	archivedSize     atomic.Int64
 	// logFiles is in sequence order and never empty. The last one receives new batches.
 	logFiles  []*logFile
 	cache     entryCache
