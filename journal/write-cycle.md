@@ -33,7 +33,7 @@ A model without a store, with three single-threaded nodes, encryption and real s
 
 | Question | Chosen | Why |
 | --- | --- | --- |
-| The period | One of three, by the median time from proposal to reply | A controller on the p99 gives each node a period of its own, and then no two cycles coincide. The median also covers slow disks, which a rule by rate would miss |
+| The period | The longest of three with which 99% of the recent writes would have taken under 8 ms | A continuous controller gives each node a period of its own, and then no two cycles coincide. A rule by rate misses slow disks. My first rule, by the median commit time, missed the tail: beside unpaced scans, the quiet p99 was 11.1 to 11.5 ms |
 | When is there no cycle? | While under a fifth of the writes overlap another | It covers rare writes and one caller without the sequential mark, for which the pacer had needed its exploration |
 | When does the leader sync? | With the first append of a peer, or an eighth of a period later. At once, if none came in eight cycles | A node that is nobody's active follower, or has a skewed clock, loses no latency |
 | The wire | Unchanged. An append is lazy, or is synced on receipt | Release 0.3.0 reads an absent interval as 0, so no feature level is needed |

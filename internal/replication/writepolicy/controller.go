@@ -1,6 +1,6 @@
 // Package writepolicy divides the write latency target between batching and bulk writes. It has no I/O and no clock.
 //
-// Small writes wait for a cycle, whose period is about half of the target. While bulk writes wait, the period
+// Small writes wait for a cycle, whose period is up to half of the target. While bulk writes wait, the period
 // is short, and they get the latency that is left: 1% of the writes that a node leads may be slow.
 package writepolicy
 
@@ -24,8 +24,6 @@ const (
 	slowLatencyFactor = 2
 	// historyDuration is how long a write of either kind affects the decisions.
 	historyDuration = 5 * time.Second
-	// Latency is spare below half of maxLateBalance.
-	maxLateBalance = 20
 )
 
 // These rates are the bytes per second of the bulk writes that one node leads.
@@ -55,7 +53,7 @@ type Decision struct {
 	BulkBytesPerSecond float64
 	// BulkWindowSize bounds the bytes of unanswered bulk writes, beyond the first.
 	BulkWindowSize float64
-	// HasSpareLatency is true while the writes meet the target without a load, so that the node may save CPU in other ways too.
+	// HasSpareLatency is true while the period could still fall, so that the node may save CPU in other ways too.
 	HasSpareLatency bool
 }
 
@@ -64,8 +62,6 @@ type Controller struct {
 	load     Load
 	period   periodSelector
 	bulkRate float64
-	// lateBalance rises while more than slowWriteShare of the writes exceed the target itself, and otherwise falls.
-	lateBalance float64
 	// baseLatency is the least recent latency.
 	baseLatency time.Duration
 	// writeTime is that of the last small write, and bulkTime when a bulk write last waited.
@@ -81,10 +77,14 @@ func (c *Controller) ObserveWrite(now time.Time, latency, holdTime time.Duration
 	elapsed := min(now.Sub(c.writeTime), historyDuration)
 	c.baseLatency = min(latency, c.baseLatency+scale(latency, elapsed.Seconds()/historyDuration.Seconds()))
 	c.writeTime = now
-	c.period.observeWrite(elapsed, latency, latency-holdTime)
-	c.lateBalance = min(max(c.lateBalance-c.countSteps(latency, 1), 0), maxLateBalance)
+	c.period.observeOverlap(elapsed, latency)
+	c.period.observeLatency(elapsed, latency, holdTime, c.load.Target, c.getSlowLatency(cycleShare))
 
-	switch stepCount := c.countSteps(latency, leaderShare); {
+	stepCount := slowWriteShare
+	if latency > c.getSlowLatency(leaderShare) {
+		stepCount = slowWriteShare - 1
+	}
+	switch {
 	case elapsed == historyDuration || now.Sub(c.bulkTime) >= historyDuration:
 		c.bulkRate = initialBulkRate
 	case stepCount < 0 || (c.load.HasWaitingBulkWrites && !c.load.IsBacklogged):
@@ -92,12 +92,8 @@ func (c *Controller) ObserveWrite(now time.Time, latency, holdTime time.Duration
 	}
 }
 
-// countSteps is negative if latency exceeds targetShare of the target. Its mean is 0 if slowWriteShare of the latencies do.
-func (c *Controller) countSteps(latency time.Duration, targetShare float64) float64 {
-	if latency > max(scale(cmp.Or(c.load.Target, DefaultTarget), targetShare), slowLatencyFactor*c.baseLatency) {
-		return slowWriteShare - 1
-	}
-	return slowWriteShare
+func (c *Controller) getSlowLatency(targetShare float64) time.Duration {
+	return max(scale(cmp.Or(c.load.Target, DefaultTarget), targetShare), slowLatencyFactor*c.baseLatency)
 }
 
 // ComputeDecision also keeps load for the writes that follow.
@@ -108,7 +104,7 @@ func (c *Controller) ComputeDecision(now time.Time, load Load) Decision {
 	}
 	hasBulkLoad := now.Sub(c.bulkTime) < bulkLoadDuration
 	decision := Decision{CyclePeriod: c.period.selectPeriod(load.Target, now.Sub(c.writeTime), hasBulkLoad), BulkBytesPerSecond: c.bulkRate}
-	decision.HasSpareLatency = load.Target > 0 && !hasBulkLoad && c.lateBalance < maxLateBalance/2
+	decision.HasSpareLatency = load.Target > 0 && !hasBulkLoad && !c.period.isShortest()
 	switch {
 	case now.Sub(c.writeTime) >= historyDuration:
 		decision.BulkBytesPerSecond = maxBulkRate

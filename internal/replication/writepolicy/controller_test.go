@@ -15,6 +15,9 @@ type queueModel struct {
 	target, roundTripTime, meanSyncTime time.Duration
 	// bulkCapacity is in bytes per second; 0 means that there is no load.
 	bulkCapacity float64
+	// tailShare of the syncs take tailTime more.
+	tailShare float64
+	tailTime  time.Duration
 }
 
 type modelResult struct {
@@ -43,6 +46,9 @@ func (m queueModel) run() (result modelResult) {
 			}
 			syncStart = slices.MaxFunc([]time.Time{cycleStart, syncEnd}, time.Time.Compare)
 			syncEnd = syncStart.Add(scale(m.meanSyncTime, slowdown*(0.5+random.ExpFloat64()/2)))
+			if m.tailShare > 0 && random.Float64() < m.tailShare {
+				syncEnd = syncEnd.Add(m.tailTime)
+			}
 			result.syncsPerWrite += 1.0 / writeCount
 		}
 		latency := syncEnd.Sub(now) + m.roundTripTime
@@ -65,7 +71,8 @@ func TestBatchingTakesTheLatencyThatIsLeftUnderTheTarget(t *testing.T) {
 		{target: 40 * time.Millisecond, meanSyncTime: 4 * time.Millisecond, roundTripTime: 4 * time.Millisecond},
 	} {
 		actual := model.run()
-		assert.InEpsilon(t, scale(model.target, leaderShare), actual.p99, 0.05, "%+v", model)
+		assert.Less(t, actual.p99, scale(model.target, cycleShare), "%+v", model)
+		assert.Greater(t, actual.p99, scale(model.target, leaderShare), "%+v", model)
 		model.target = 0
 		undelayed := model.run()
 		assert.Less(t, actual.syncsPerWrite, 0.6*undelayed.syncsPerWrite, "%+v", model)
@@ -110,9 +117,10 @@ func TestLatencyIsSpareOnlyWhileFewWritesAreSlow(t *testing.T) {
 			now = now.Add(time.Millisecond)
 			latency := time.Millisecond
 			if index%slowPeriod == 0 {
-				latency = DefaultTarget + 1
+				latency = DefaultTarget
 			}
 			controller.ObserveWrite(now, latency, 0)
+			controller.ComputeDecision(now, load)
 		}
 		return controller.ComputeDecision(now, load)
 	}
@@ -127,4 +135,13 @@ func TestSlowerCommitsShortenTheCycle(t *testing.T) {
 		actual := queueModel{target: DefaultTarget, meanSyncTime: syncTime, roundTripTime: 500 * time.Microsecond}.run()
 		assert.Less(t, actual.p99, DefaultTarget, "sync time %v", syncTime)
 	}
+}
+
+func TestTailOfTheCommitsShortensTheCycleButAStallDoesNot(t *testing.T) {
+	model := queueModel{target: DefaultTarget, meanSyncTime: 500 * time.Microsecond, roundTripTime: 500 * time.Microsecond}
+	undisturbed := model.run()
+	model.tailShare, model.tailTime = 0.05, 4*time.Millisecond
+	assert.Less(t, model.run().p99, scale(DefaultTarget, cycleShare))
+	model.tailShare, model.tailTime = 0.0005, 100*time.Millisecond
+	assert.InEpsilon(t, undisturbed.syncsPerWrite, model.run().syncsPerWrite, 0.05)
 }
