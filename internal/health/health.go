@@ -55,7 +55,12 @@ func (r Reports) findCutLinks() (links []link) {
 	return slices.Compact(links)
 }
 
-func isSlow(report *pb.HealthReport) bool { return report.GetIsDiskSlow() || report.GetIsOverloaded() }
+func isSlow(report *pb.HealthReport) bool {
+	return report.GetIsDiskSlow() || report.GetIsOverloaded() || report.GetIsNetworkSlow()
+}
+
+// isSlowLeader also covers a node that has been slow too briefly for a problem or a repair.
+func isSlowLeader(report *pb.HealthReport) bool { return isSlow(report) || report.GetIsDiskLagging() }
 
 func getSyncLatency(report *pb.HealthReport) time.Duration {
 	return time.Duration(report.GetSyncLatencyMicroseconds()) * time.Microsecond

@@ -8,7 +8,7 @@ import (
 )
 
 // settleDuration is how long a degraded node keeps its leaderships, so that a fault of the whole
-// cluster shows in its peers' reports first. A node that can serve no client does not wait.
+// cluster shows in its peers' reports first. A node that can serve no client does not wait, nor does one that lags.
 const settleDuration = time.Second
 
 // maxCommonStall bounds how long a stalled node keeps its leaderships because its peers have stalled too.
@@ -39,7 +39,7 @@ func computeSeverity(report *pb.HealthReport) severity {
 		return severityFull
 	case report.GetIsFlapping():
 		return severityFlapping
-	case isSlow(report):
+	case isSlowLeader(report):
 		return severitySlow
 	}
 	return severityNone
@@ -47,7 +47,7 @@ func computeSeverity(report *pb.HealthReport) severity {
 
 // MayHaveBetterLeader reports whether this node should look for better leaders of its partitions.
 func (t *Tracker) MayHaveBetterLeader() bool {
-	return t.isDegradationSettled || t.report.IsDiskStalled || isInboundBlocked(t.report) || len(t.report.UnreachablePeerIds) > 0
+	return t.isDegradationSettled || t.report.IsDiskStalled || t.report.IsDiskLagging || isInboundBlocked(t.report) || len(t.report.UnreachablePeerIds) > 0
 }
 
 // IsDegraded reports whether a node has a fault that counts against its leading any partition.
@@ -63,8 +63,9 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	}
 	candidate, current := t.findReport(candidateID), t.findReport(currentID)
 	candidateSeverity, currentSeverity := computeSeverity(candidate), computeSeverity(current)
-	// A disk whose every sync takes seconds is stalled only toward the end of each.
-	if stallDuration := t.peers[candidateID].stallDuration; currentSeverity == severityStalled && getSyncLatency(current) < min(2*stallDuration, maxCommonStall) {
+	// A disk whose every sync takes seconds is stalled only toward the end of each, and one sync can take twice as long as the others.
+	commonStall := max(2*t.peers[candidateID].stallDuration, 4*getSyncLatency(candidate))
+	if currentSeverity == severityStalled && getSyncLatency(current) < min(commonStall, maxCommonStall) {
 		return false
 	}
 	if currentID == t.nodeID && currentSeverity == severitySlow && candidateSeverity == severityNone && t.hasRecoveredWithPeer(descriptor) {
@@ -73,7 +74,7 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	if candidateSeverity != currentSeverity {
 		// A busy node would be the next slow one.
 		hasCapacity := currentSeverity > severitySlow || !candidate.GetIsBusy()
-		return candidateSeverity < currentSeverity && hasCapacity && !t.affectsEveryQuorum(descriptor, currentSeverity)
+		return candidateSeverity < currentSeverity && hasCapacity && !t.affectsEveryQuorum(descriptor, current)
 	}
 	// A member that only the candidate hears is up, and behind a cut link.
 	return candidate != nil && countMembers(descriptor, candidate.SuspectedPeerIds) < countMembers(descriptor, current.GetUnreachablePeerIds())
@@ -82,18 +83,25 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 // hasRecoveredWithPeer reports whether this node has not been slow since another voter ceased to report slowness.
 // A node reports that for slowDuration afterwards, so after a shared slowdown, the last report to end shows no fault.
 func (t *Tracker) hasRecoveredWithPeer(descriptor *pb.Descriptor) bool {
-	return slices.ContainsFunc(descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool { return !t.load.wasSlowAfter(t.peers[nodeID].recoveryTime) })
+	return slices.ContainsFunc(descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool {
+		recoveryTime := t.peers[nodeID].recoveryTime
+		return !t.load.wasSlowAfter(recoveryTime) && !recoveryTime.Add(lagDuration).Before(t.lag.laggingUntil)
+	})
 }
 
 // affectsEveryQuorum reports whether a slow or full node takes part in each write, whichever voter leads.
 // A transfer would then gain little, and after a fault of all nodes, the first to recover would lead everything.
-func (t *Tracker) affectsEveryQuorum(descriptor *pb.Descriptor, fault severity) bool {
+func (t *Tracker) affectsEveryQuorum(descriptor *pb.Descriptor, leader *pb.HealthReport) bool {
+	fault := computeSeverity(leader)
 	if fault != severitySlow && fault != severityFull {
 		return false
 	}
 	voterIDs, unaffectedCount := descriptor.ListVoterNodeIDs(), 0
 	for _, nodeID := range voterIDs {
-		if !t.isSuspected(nodeID) && computeSeverity(t.findReport(nodeID)) != fault {
+		report := t.findReport(nodeID)
+		// A leader that only lags has not waited for its peers to become slow.
+		mayBecomeSlow := fault == severitySlow && !isSlow(leader) && report.GetIsBusy()
+		if !t.isSuspected(nodeID) && computeSeverity(report) != fault && !mayBecomeSlow {
 			unaffectedCount++
 		}
 	}

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A node is busy from busySyncLatency, its disk is slow from slowSyncLatency, and stalled from
-	// stalledSyncLatency. All three compare Sample.SyncLatency.
+	// stalledSyncLatency. All three compare Sample.SyncLatency. The disk of an outlier is slow from the first; see lag.go.
 	busySyncLatency    = 10 * time.Millisecond
 	slowSyncLatency    = 25 * time.Millisecond
 	stalledSyncLatency = time.Second
@@ -20,10 +20,10 @@ const (
 // loadDetector decides whether a node is busy, slow or overloaded.
 type loadDetector struct {
 	// The counters cover one second of the clock, because a node that lacks CPU takes fewer samples.
-	windowStartTime time.Time
-	sampleCount     int
-	disk, overload  slowFlag
-	busyUntil       time.Time
+	windowStartTime             time.Time
+	sampleCount                 int
+	disk, overload              slowFlag
+	busyUntil, slowNetworkUntil time.Time
 }
 
 // slowFlag is set by consecutive seconds in which most samples are slow.
@@ -32,12 +32,16 @@ type slowFlag struct {
 	setUntil                         time.Time
 }
 
-func (d *loadDetector) addSample(now time.Time, sample Sample) {
-	if sample.IsThrottled || sample.HasLateRewrites || sample.SyncLatency+sample.LoopDelay >= busySyncLatency {
+func (d *loadDetector) addSample(now time.Time, sample Sample, minOutlierLatency time.Duration, hasSlowSyncs bool) {
+	// A node that lacks CPU also answers probes late.
+	if sample.IsNetworkSlow && sample.LoopDelay < busySyncLatency {
+		d.slowNetworkUntil = now.Add(slowDuration)
+	}
+	if hasSlowSyncs || sample.IsThrottled || sample.HasLateRewrites || sample.SyncLatency+sample.LoopDelay >= busySyncLatency {
 		d.busyUntil = now.Add(busyDuration)
 	}
 	d.sampleCount++
-	if sample.SyncLatency >= slowSyncLatency {
+	if sample.SyncLatency >= min(slowSyncLatency, minOutlierLatency) {
 		d.disk.slowSampleCount++
 	}
 	if sample.HasWaitingWrites || sample.LoopDelay >= slowSyncLatency {
@@ -53,7 +57,7 @@ func (d *loadDetector) addSample(now time.Time, sample Sample) {
 // wasSlowAfter reports whether samples after startTime have made or kept the node slow.
 func (d *loadDetector) wasSlowAfter(startTime time.Time) bool {
 	endTime := startTime.Add(slowDuration)
-	return d.disk.isSet(endTime) || d.overload.isSet(endTime)
+	return d.disk.isSet(endTime) || d.overload.isSet(endTime) || endTime.Before(d.slowNetworkUntil)
 }
 
 func (f *slowFlag) finishSecond(now time.Time, sampleCount int) {

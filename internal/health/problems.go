@@ -21,6 +21,7 @@ type Kind string
 const (
 	KindDiskFull       Kind = "disk_full"
 	KindDiskSlow       Kind = "disk_slow"
+	KindNetworkSlow    Kind = "network_slow"
 	KindOverloaded     Kind = "overloaded"
 	KindInboundBlocked Kind = "inbound_blocked"
 	KindIsolated       Kind = "isolated"
@@ -28,7 +29,7 @@ const (
 )
 
 // NodeKinds holds every kind that FindNodeProblems returns.
-var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindFlapping}
+var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindNetworkSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindFlapping}
 
 // The kinds that need a view of the cluster.
 const (
@@ -71,8 +72,12 @@ func FindNodeProblems(nodeID uint64, report *pb.HealthReport) (problems []Proble
 	if report.GetIsDiskStalled() {
 		problems = append(problems, NewProblem(KindDiskSlow, nodeID, "has a slow disk: a log sync has not returned for %s", latency))
 	} else if report.GetIsDiskSlow() {
-		problems = append(problems, NewProblem(KindDiskSlow, nodeID, "has a slow disk: log syncs have averaged over %s within the last %s, and now take %s",
-			slowSyncLatency, slowDuration, latency))
+		problems = append(problems, NewProblem(KindDiskSlow, nodeID, "has a slow disk: log syncs have averaged over %s, or %s and %d times those of its peers, within the last %s, and now take %s",
+			slowSyncLatency, busySyncLatency, outlierFactor, slowDuration, latency))
+	}
+	if report.GetIsNetworkSlow() {
+		problems = append(problems, NewProblem(KindNetworkSlow, nodeID,
+			"has a slow network: within the last %s, its packets have taken much longer than those between its peers; check its link", slowDuration))
 	}
 	if report.GetIsOverloaded() {
 		problems = append(problems, NewProblem(KindOverloaded, nodeID,

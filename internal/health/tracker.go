@@ -2,6 +2,7 @@ package health
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ const (
 	// unreachableSilence is how long a peer is silent before it counts as unreachable.
 	unreachableSilence = 3 * time.Second
 	// peerReportLifetime is how long a peer's report holds. Peers repeat it about every second.
-	peerReportLifetime = 10 * time.Second
+	peerReportLifetime      = 10 * time.Second
+	minProbeRequestInterval = 2 * time.Second
 )
 
 // Sample is what a node measures about itself, several times a second.
@@ -21,6 +23,13 @@ type Sample struct {
 	DiskTotalBytes, DiskFreeBytes uint64
 	// SyncLatency is the recent mean duration of a log sync, or the age of one that has not returned.
 	SyncLatency time.Duration
+	// If HasSynced, LatestSyncLatency is like SyncLatency, for only the time since the last sample.
+	HasSynced         bool
+	LatestSyncLatency time.Duration
+	// IsNetworkSlow is the result of the node's probes.
+	IsNetworkSlow bool
+	// ClockTime is the wall clock in Unix milliseconds.
+	ClockTime int64
 	// LoopDelay is how long an event waits for the event loop.
 	LoopDelay time.Duration
 	// IsThrottled means that the store limits the rate of writes, and HasWaitingWrites that some wait for it.
@@ -53,6 +62,7 @@ type SuspectedPeer struct {
 type Tracker struct {
 	nodeID  uint64
 	load    loadDetector
+	lag     lagDetector
 	outages outageHistory
 	// report is replaced, never modified.
 	report *pb.HealthReport
@@ -72,6 +82,8 @@ type peerReport struct {
 	stallDuration time.Duration
 	// recoveryTime is when the peer last ceased to report that it is slow.
 	recoveryTime time.Time
+	// probeRequestTime is when TakeProbeRequest last returned true.
+	probeRequestTime time.Time
 }
 
 // NewTracker returns the tracker of a healthy node.
@@ -81,14 +93,21 @@ func NewTracker(nodeID uint64) *Tracker {
 
 // Update takes a sample, and reports whether peers need the new report before their periodic one.
 func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
-	t.load.addSample(now, sample)
-	previous := t.report
+	previous, minOutlierLatency := t.report, time.Duration(math.MaxInt64)
+	if max(sample.SyncLatency, sample.LatestSyncLatency) >= busySyncLatency {
+		minOutlierLatency = t.computeMinOutlierLatency()
+	}
+	t.lag.addSample(now, sample, minOutlierLatency)
+	t.load.addSample(now, sample, minOutlierLatency, t.lag.recentLatency >= busySyncLatency)
 	report := &pb.HealthReport{
 		DiskSpace:      classifySpace(previous.DiskSpace, sample.DiskTotalBytes, sample.DiskFreeBytes),
 		DiskTotalBytes: sample.DiskTotalBytes, DiskFreeBytes: sample.DiskFreeBytes,
-		SyncLatencyMicroseconds: uint32(sample.SyncLatency.Microseconds()),
+		SyncLatencyMicroseconds: uint32(max(sample.SyncLatency, t.lag.recentLatency).Microseconds()),
 		IsDiskSlow:              t.load.disk.isSet(now),
 		IsDiskStalled:           sample.SyncLatency >= stalledSyncLatency,
+		IsDiskLagging:           now.Before(t.lag.laggingUntil),
+		IsNetworkSlow:           now.Before(t.load.slowNetworkUntil),
+		ClockTime:               sample.ClockTime,
 		IsOverloaded:            t.load.overload.isSet(now),
 		BlockedNodeIds:          sample.BlockedNodeIDs,
 		BlockedAddress:          sample.BlockedAddress,
@@ -96,7 +115,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 		StalledPeerIds:          sample.StalledPeerIDs,
 		IsFlapping:              t.isReportedAsFlapping(),
 	}
-	report.IsBusy = now.Before(t.load.busyUntil) || isSlow(report) || report.IsFlapping
+	report.IsBusy = now.Before(t.load.busyUntil) || isSlowLeader(report) || report.IsFlapping
 	for _, peer := range sample.SuspectedPeers {
 		report.SuspectedPeerIds = append(report.SuspectedPeerIds, peer.NodeID)
 		if peer.Silence >= unreachableSilence {
@@ -108,7 +127,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 	t.isDegradationSettled = t.degradation.update(now, computeSeverity(report) > severityNone) >= settleDuration
 	maps.DeleteFunc(t.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receiveTime) > peerReportLifetime })
 	t.summarizeSpace()
-	return report.DiskSpace != previous.DiskSpace || computeSeverity(report) != computeSeverity(previous) ||
+	return t.lag.takeNotice(now, previous, report) || report.DiskSpace != previous.DiskSpace || computeSeverity(report) != computeSeverity(previous) ||
 		len(report.SuspectedPeerIds) > len(previous.SuspectedPeerIds)
 }
 
@@ -125,13 +144,32 @@ func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthR
 	} else if now.Sub(peer.stallTime) > slowDuration {
 		peer.stallDuration = 0
 	}
-	if isSlow(previous) && !isSlow(report) {
+	if isSlowLeader(previous) && !isSlowLeader(report) {
 		peer.recoveryTime = now
 	}
 	t.peers[nodeID] = peer
 	if report.GetDiskSpace() != previous.GetDiskSpace() {
 		t.summarizeSpace()
 	}
+}
+
+// EstimatePeerClock returns the wall clock of peerID in Unix milliseconds, also after its failure, or 0 without a recent report of it.
+func (t *Tracker) EstimatePeerClock(now time.Time, peerID uint64) int64 {
+	peer := t.peers[peerID]
+	if peer.report.GetClockTime() == 0 {
+		return 0
+	}
+	return peer.report.ClockTime + now.Sub(peer.receiveTime).Milliseconds()
+}
+
+// TakeProbeRequest reports whether to tell peerID now that a client has got no answer from it.
+func (t *Tracker) TakeProbeRequest(now time.Time, peerID uint64) (isDue bool) {
+	peer, isKnown := t.peers[peerID]
+	if isDue = isKnown && now.Sub(peer.probeRequestTime) >= minProbeRequestInterval; isDue {
+		peer.probeRequestTime = now
+		t.peers[peerID] = peer
+	}
+	return isDue
 }
 
 // ListBlockedPeers returns the reports of the peers that accept no connections.

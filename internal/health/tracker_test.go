@@ -132,6 +132,30 @@ func TestLeadershipMovesAfterASharedSlowdownOnlyFromANodeThatIsSlowAgain(t *test
 	assert.Equal(t, []uint64{2, 3}, c.run(4*time.Second, slowSample, normalSample, normalSample).listBetterLeaders(1))
 }
 
+func TestOnlyAnOutlierLagsAndHandsOverWithinHalfASecond(t *testing.T) {
+	newSample := func(milliseconds int) Sample {
+		return Sample{HasSynced: true, LatestSyncLatency: time.Duration(milliseconds) * time.Millisecond}
+	}
+	quickSample := newSample(1)
+	for name, test := range map[string]struct {
+		latencies [3]int
+		duration  time.Duration
+		expected  []uint64
+	}{
+		"outlier":               {[3]int{20, 1, 1}, 400 * time.Millisecond, []uint64{2, 3}},
+		"brief stall":           {[3]int{200, 1, 1}, 300 * time.Millisecond, nil},
+		"below the threshold":   {[3]int{9, 1, 1}, time.Second, nil},
+		"similar peers":         {[3]int{12, 8, 5}, time.Second, nil},
+		"a second slow replica": {[3]int{200, 20, 1}, time.Second, nil},
+	} {
+		c := new(testCluster).run(time.Minute, quickSample, quickSample, quickSample)
+		c.run(test.duration, newSample(test.latencies[0]), newSample(test.latencies[1]), newSample(test.latencies[2]))
+		assert.Equal(t, test.expected, c.listBetterLeaders(1), name)
+		assert.Empty(t, FindNodeProblems(1, c.trackers[0].GetReport()), name)
+		assert.False(t, c.run(lagDuration+time.Second, quickSample, quickSample, quickSample).trackers[0].IsDegraded(1), name)
+	}
+}
+
 func TestBacklogMakesANodeBusy(t *testing.T) {
 	for _, sample := range []Sample{{IsThrottled: true}, {HasLateRewrites: true}} {
 		c := new(testCluster).run(time.Second, sample)

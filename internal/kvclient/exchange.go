@@ -134,7 +134,7 @@ type exchange[Response reply] struct {
 	failureCounts map[uint64]int
 	// awaitedNodeID is the node of the latest attempt while that attempt is unanswered.
 	awaitedNodeID uint64
-	// silentNodeID is the last node that has left an attempt unanswered for its hedge delay.
+	// silentNodeID is the first node that has left an attempt unanswered, for its hedge delay or until its connection ended.
 	silentNodeID uint64
 	// refusingNodeID is the first node that refused a connection with a non-retryable error.
 	refusingNodeID uint64
@@ -240,7 +240,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
-		e.silentNodeID, e.awaitedNodeID = e.awaitedNodeID, 0
+		e.silentNodeID, e.awaitedNodeID = cmp.Or(e.silentNodeID, e.awaitedNodeID), 0
 	}
 	candidates := e.appendCandidates(make([]candidate, 0, pb.ReplicationFactor+1), route)
 	if len(candidates) == 0 || len(e.pending) == maxPendingAttempts {
@@ -364,7 +364,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	// The next attempt follows from this failure, and so says nothing about an awaited node.
 	e.awaitedNodeID = 0
 	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
-		e.state.mayHaveEffect = true
+		e.state.mayHaveEffect, e.silentNodeID = true, cmp.Or(e.silentNodeID, attempt.target.NodeID)
 	}
 	if e.refusal != nil {
 		return e.endAfterPendingAttempts(e.refusal)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // findUnknownOutcome sends a batch to a read-only cluster for each sync delay from minDelay to maxDelay, until one has an unknown outcome.
@@ -46,10 +45,8 @@ func TestReadOnlyClusterWithSlowSyncsRefusesABatchWithAKnownOutcome(t *testing.T
 
 // From about 700 ms, leaderships change, and a write can outlast the leader's commit timeout.
 func TestBatchHasAKnownOutcomeWithSyncsOfUpToASecond(t *testing.T) {
-	var violation error
-	// The result depends on random timeouts. About one sweep in four has an unknown outcome.
-	for attempt := 0; attempt < 64 && violation == nil; attempt++ {
-		violation = findUnknownOutcome(t, 510*time.Millisecond, 990*time.Millisecond)
+	// The result depends on random timeouts.
+	for range 8 {
+		require.NoError(t, findUnknownOutcome(t, 510*time.Millisecond, 990*time.Millisecond))
 	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,8 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
@@ -135,26 +135,36 @@ func TestWriteDuringAFailoverHasAKnownOutcomeWithClockSkew(t *testing.T) {
 		}
 		c.transferLeaderToNode1()
 		c.getHost(1).PowerOff()
-		err := c.putRecordsWithin(20 * time.Second)
-		require.True(c, err == nil || errors.Is(err, kvclient.ErrOutcomeUnknown), "unexpected error: %v", err)
-		knownissue.ExpectFailure(c, err)
+		require.NoError(c, c.putRecordsWithin(20*time.Second))
 		c.WriteRecords()
 	})
 }
 
+// Only the clock of the replica that has not answered may raise the time of an entry.
+func TestRepeatedWriteFromTheFutureIsRefusedWithoutClockSkew(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.transferLeaderToNode1()
+		time.Sleep(2 * time.Second)
+		pool := wire.NewPool(&wire.Dialer{Network: c.Network.StartHost("skewed-client")})
+		defer pool.Close()
+		request := &pb.WriteRequest{PartitionId: c.partitionID, ClientId: 1, Sequence: 1, IssuedAt: time.Now().Add(time.Minute).UnixMilli(),
+			SilentNodeId: 2, Mutations: []*pb.Mutation{{Key: []byte("key")}}}
+		_, err := wire.MethodWrite.Call(c.Context(), pool, wire.Target{Address: c.Nodes[0].Config.Listen}, request)
+		require.True(c, pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED), "unexpected result: %v", err)
+	})
+}
+
 func TestWritesResumeWithinThreeSecondsOfABlockedPort(t *testing.T) {
-	var violation error
-	// The result depends on the phase of the node's probes. About 3 of 10 attempts exceed the timeout.
-	for attempt := 0; attempt < 64 && violation == nil; attempt++ {
+	// The attempts cover the phase of the node's probes, and a client that has been idle for up to 5 s.
+	for attempt := range 16 {
 		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 			c.transferLeaderToNode1()
-			time.Sleep(time.Second + time.Duration(attempt%8)*250*time.Millisecond)
+			time.Sleep(time.Second + time.Duration(attempt)*250*time.Millisecond)
 			c.Network.BlockPort(c.Nodes[0].Config.Listen)
-			violation = c.putRecordsWithin(3 * time.Second)
+			require.NoError(c, c.putRecordsWithin(3*time.Second), "attempt %d", attempt)
 			c.WriteRecords()
 		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestNodeWithASlowNetworkLosesItsLeadership(t *testing.T) {
@@ -171,11 +181,8 @@ func TestNodeWithASlowNetworkLosesItsLeadership(t *testing.T) {
 			require.NoError(c, err)
 			latency = time.Since(startTime)
 		}
-		var violation error
-		if c.fetchStatus().Partitions[0].Leader == 1 && latency > 50*time.Millisecond {
-			violation = fmt.Errorf("node 1 still leads after a minute, and a put takes %v", latency)
-		}
-		knownissue.ExpectFailure(c, violation)
+		require.NotEqualValues(c, 1, c.fetchStatus().Partitions[0].Leader)
+		require.Less(c, latency, 50*time.Millisecond)
 	})
 }
 

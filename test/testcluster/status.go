@@ -10,6 +10,6 @@ import (
 // HasFault reports whether status has a problem other than slowness, which a loaded machine really has.
 func HasFault(status *admin.Status) bool {
 	return slices.ContainsFunc(status.Problems, func(problem health.Problem) bool {
-		return problem.Kind != health.KindDiskSlow && problem.Kind != health.KindOverloaded
+		return problem.Kind != health.KindDiskSlow && problem.Kind != health.KindNetworkSlow && problem.Kind != health.KindOverloaded
 	})
 }

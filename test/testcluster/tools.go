@@ -8,7 +8,7 @@ import (
 )
 
 // RequireTools skips the test if one of the programs is not installed, or fails it if TELWICK_REQUIRE_TOOLS is set.
-func RequireTools(t *testing.T, names ...string) {
+func RequireTools(t testing.TB, names ...string) {
 	t.Helper()
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {

@@ -24,6 +24,9 @@ const (
 type latencyMeter struct {
 	// pendingTick is 1 more than the tick in which the log's current sync started, or 0. probeTick is the same for a probe.
 	pendingTick, probeTick atomic.Uint64
+	// pendingStartTime is the nanoseconds from epoch to the start of the log's current sync, plus 1, or 0.
+	pendingStartTime atomic.Int64
+	epoch            time.Time
 	// syncTime and syncCount only grow.
 	syncTime, syncCount atomic.Int64
 	// mean covers the last window that had a sync.
@@ -40,6 +43,8 @@ func (m *Monitor) TimeLogSync(sync func() (hasWritten bool, err error)) error {
 	m.latency.pendingTick.Store(m.tick.Load() + 1)
 	defer m.latency.pendingTick.Store(0)
 	startTime := time.Now()
+	m.latency.pendingStartTime.Store(int64(startTime.Sub(m.latency.epoch)) + 1)
+	defer m.latency.pendingStartTime.Store(0)
 	hasWritten, err := sync()
 	if hasWritten {
 		m.latency.recordSync(time.Since(startTime))
@@ -98,4 +103,29 @@ func (m *Monitor) probeLatency() {
 	startTime := time.Now()
 	_ = durable.WriteAt(file, []byte{0}, 0) // A failing disk also fails the node's own writes.
 	m.latency.recordSync(time.Since(startTime))
+}
+
+// SyncSampler measures the syncs between two of its calls. It is not safe for concurrent use.
+type SyncSampler struct {
+	meter               *latencyMeter
+	syncTime, syncCount int64
+}
+
+// NewSyncSampler returns a sampler of the log's syncs and of the probes.
+func (m *Monitor) NewSyncSampler() *SyncSampler { return &SyncSampler{meter: &m.latency} }
+
+// TakeLatency returns the mean duration of the syncs that have ended since the last call, or the age of the log's
+// current sync if that is longer. Without either it returns false, and a short age counts as none.
+func (s *SyncSampler) TakeLatency() (latency time.Duration, isMeasured bool) {
+	syncCount, syncTime := s.meter.syncCount.Load(), s.meter.syncTime.Load()
+	if isMeasured = syncCount > s.syncCount; isMeasured {
+		latency = time.Duration((syncTime - s.syncTime) / (syncCount - s.syncCount))
+	}
+	s.syncCount, s.syncTime = syncCount, syncTime
+	if startTime := s.meter.pendingStartTime.Load(); startTime != 0 {
+		if age := time.Since(s.meter.epoch) - time.Duration(startTime); age >= minProbedLatency {
+			return max(latency, age), true
+		}
+	}
+	return latency, isMeasured
 }

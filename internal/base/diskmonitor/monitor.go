@@ -62,6 +62,7 @@ func New(fs vfs.FS, directory string, registerer prometheus.Registerer, logger *
 	}
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "telwick_disk_io_uring_writes_total", Help: "Syncs of the log that used io_uring."},
 		func() float64 { return float64(blockingio.GetRingWriteCount()) })
+	m.latency.epoch = time.Now()
 	m.space.measure()
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)

@@ -24,6 +24,8 @@ const (
 	// dialTimeout covers one retransmission of a connection request.
 	dialTimeout = 1500 * time.Millisecond
 	callTimeout = dialTimeout + time.Second
+	// A dial that ends over maxTimerDelay after its timeout has waited for the CPU.
+	maxTimerDelay = 100 * time.Millisecond
 	// A dial-back is stalled if its handshake takes less than maxHandshakeTime, and full packets then get no
 	// answer. Congestion can cause that too, so stalls count as failures only from minStalledRoundCount
 	// consecutive rounds without any success.
@@ -34,7 +36,7 @@ const (
 )
 
 // rounds asks one node, and three unless that one connects at once. A blocked node so gives up its
-// leaderships within 5 s.
+// leaderships within 5 s, and within 2 s of RequestProbe, which skips the first round.
 var rounds = []struct {
 	nodeCount int
 	timeout   time.Duration
@@ -57,13 +59,16 @@ type Prober struct {
 	blockedNodeIDs atomic.Pointer[[]uint64]
 	// silentRoundCount counts the consecutive rounds in which no node answered.
 	silentRoundCount atomic.Int64
-	// stalledRoundCount belongs to the goroutine of Run.
+	isNetworkSlow    atomic.Bool
+	requests         wakeup.Signal
+	// These belong to the goroutine of Run.
 	stalledRoundCount int
+	network           networkMeter
 }
 
 // New returns a prober that serves the requests of other nodes on server.
 func New(config Config, server *wire.Server) *Prober {
-	p := &Prober{config: config}
+	p := &Prober{config: config, requests: wakeup.NewSignal(), network: networkMeter{baseTimes: map[uint64]time.Duration{}}}
 	p.blockedNodeIDs.Store(new([]uint64))
 	wire.MethodDialBack.Handle(server, p.handleDialBack)
 	return p
@@ -75,6 +80,12 @@ func (p *Prober) ListBlockedNodeIDs() []uint64 { return *p.blockedNodeIDs.Load()
 // IsUnanswered reports whether no other node has answered in the last two probes.
 func (p *Prober) IsUnanswered() bool { return p.silentRoundCount.Load() >= int64(2*len(rounds)) }
 
+// IsNetworkSlow reports whether this node's links have been slow in the last probes, and a link between its peers has not.
+func (p *Prober) IsNetworkSlow() bool { return p.isNetworkSlow.Load() }
+
+// RequestProbe starts the next probe early, with several nodes at once. It does not block.
+func (p *Prober) RequestProbe() { p.requests.Notify() }
+
 // Run probes until ctx ends.
 func (p *Prober) Run(ctx context.Context) {
 	var loops sync.WaitGroup
@@ -82,10 +93,15 @@ func (p *Prober) Run(ctx context.Context) {
 	loops.Go(func() { p.probeFlappingPeers(ctx) })
 	var reachability health.Reachability
 	firstNodeID := p.config.NodeID + 1
-	for wakeup.Sleep(ctx, probeInterval) == nil {
-		for _, round := range rounds {
+	for waitTime := time.Now(); p.requests.Wait(ctx, probeInterval) == nil; waitTime = time.Now() {
+		dueRounds := rounds
+		if isRequested := time.Since(waitTime) < probeInterval; isRequested {
+			dueRounds = rounds[1:]
+		}
+		for _, round := range dueRounds {
 			nodeIDs := p.chooseNodes(firstNodeID, round.nodeCount)
-			failedNodeIDs, succeededNodeIDs := p.requestDials(ctx, nodeIDs, round.timeout)
+			responses, errs := p.callDialBacks(ctx, nodeIDs, round.timeout)
+			failedNodeIDs, succeededNodeIDs := p.classifyDials(nodeIDs, responses, errs)
 			reachability.AddRound(failedNodeIDs, len(succeededNodeIDs))
 			p.blockedNodeIDs.Store(new(reachability.ListBlockedNodeIDs()))
 			if len(failedNodeIDs)+len(succeededNodeIDs) == 0 {
@@ -95,9 +111,11 @@ func (p *Prober) Run(ctx context.Context) {
 			}
 			if len(succeededNodeIDs) > len(failedNodeIDs) {
 				firstNodeID = succeededNodeIDs[0]
+				p.checkNetwork(ctx, firstNodeID, responses[slices.Index(nodeIDs, firstNodeID)])
 				break
 			}
 			if len(nodeIDs) > 1 {
+				p.resetNetworkCheck()
 				firstNodeID = nodeIDs[1]
 			}
 		}
@@ -147,13 +165,12 @@ func (p *Prober) callDialBacks(ctx context.Context, nodeIDs []uint64, timeout ti
 	})
 }
 
-// requestDials omits the nodes that do not answer.
-func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64, timeout time.Duration) (failedNodeIDs, succeededNodeIDs []uint64) {
-	responses, errs := p.callDialBacks(ctx, nodeIDs, timeout)
+// classifyDials takes the results of callDialBacks. It omits the nodes that have not answered.
+func (p *Prober) classifyDials(nodeIDs []uint64, responses []*pb.DialBackResponse, errs []error) (failedNodeIDs, succeededNodeIDs []uint64) {
 	var stalledNodeIDs []uint64
 	for i, nodeID := range nodeIDs {
 		switch {
-		case errs[i] != nil:
+		case errs[i] != nil, responses[i].IsHandshakeLate && p.isBusy():
 		case responses[i].IsStalled:
 			stalledNodeIDs = append(stalledNodeIDs, nodeID)
 		case responses[i].IsReachable:
@@ -181,25 +198,42 @@ func (p *Prober) handleDialBack(ctx context.Context, request *pb.NodeRequest) (*
 	if !isKnown {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the address of node %d is unknown", request.NodeId)
 	}
-	isStalled, err := p.dialNode(ctx, wire.Target{Address: address, NodeID: request.NodeId})
+	response, err := p.dialNode(ctx, wire.Target{Address: address, NodeID: request.NodeId})
 	if wire.IsLookupPending(err) {
 		return nil, err
 	}
-	return &pb.DialBackResponse{IsReachable: err == nil, IsStalled: isStalled}, nil
+	if response.IsHandshakeLate && p.isBusy() {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d is too busy to judge a late handshake", p.config.NodeID)
+	}
+	return response, nil
 }
 
-// dialNode succeeds if target answers a handshake, even if it has too many connections to accept this one.
-func (p *Prober) dialNode(ctx context.Context, target wire.Target) (isStalled bool, err error) {
+// isBusy reports whether this node may lack the CPU time for a handshake, which then says nothing about any port.
+func (p *Prober) isBusy() bool {
+	node := p.config.GetNode()
+	return node != nil && node.GetHealth().GetIsBusy()
+}
+
+// dialNode succeeds if target answers a handshake, even if it has too many connections to accept this one. The response is never nil.
+func (p *Prober) dialNode(ctx context.Context, target wire.Target) (*pb.DialBackResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	startTime := time.Now()
 	conn, err := p.config.Dialer.Dial(ctx, target, pb.Channel_CHANNEL_CALL)
-	if err == nil {
-		handshakeTime := time.Since(startTime)
-		return conn.ProbeAndClose(ctx) != nil && handshakeTime < maxHandshakeTime, nil
+	handshakeTime := time.Since(startTime)
+	switch {
+	case pb.HasCode(err, pb.Code_CODE_OVERLOADED):
+		return &pb.DialBackResponse{IsReachable: true}, nil
+	case err != nil:
+		return &pb.DialBackResponse{IsHandshakeLate: wire.IsHandshakeInterrupted(err) || handshakeTime > dialTimeout+maxTimerDelay}, err
+	case conn.ProbeAndClose(ctx) != nil:
+		return &pb.DialBackResponse{IsReachable: true, IsStalled: handshakeTime < maxHandshakeTime}, nil //nolint:nilerr // The handshake has succeeded.
 	}
-	if pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
-		return false, nil
-	}
-	return false, err
+	return &pb.DialBackResponse{IsReachable: true, HandshakeMicroseconds: convertToMicroseconds(handshakeTime),
+		ExchangeMicroseconds: convertToMicroseconds(time.Since(startTime) - handshakeTime)}, nil
+}
+
+// convertToMicroseconds never returns 0, which stands for no measurement.
+func convertToMicroseconds(duration time.Duration) uint32 {
+	return uint32(max(duration.Microseconds(), 1))
 }

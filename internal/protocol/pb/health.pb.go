@@ -108,8 +108,14 @@ type HealthReport struct {
 	BlockedAddress string `protobuf:"bytes,15,opt,name=blocked_address,json=blockedAddress,proto3" json:"blocked_address,omitempty"`
 	// The flapping peers with which this node can exchange only small packets.
 	StalledPeerIds []uint64 `protobuf:"varint,16,rep,packed,name=stalled_peer_ids,json=stalledPeerIds,proto3" json:"stalled_peer_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's last syncs were much slower than those of its peers. That moves its leaderships, and is no problem yet.
+	IsDiskLagging bool `protobuf:"varint,120,opt,name=is_disk_lagging,json=isDiskLagging,proto3" json:"is_disk_lagging,omitempty"`
+	// The node's links are slower than they were, and than a link between its peers.
+	IsNetworkSlow bool `protobuf:"varint,121,opt,name=is_network_slow,json=isNetworkSlow,proto3" json:"is_network_slow,omitempty"`
+	// The node's wall clock, in Unix milliseconds.
+	ClockTime     int64 `protobuf:"varint,122,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -254,13 +260,39 @@ func (x *HealthReport) GetStalledPeerIds() []uint64 {
 	return nil
 }
 
+func (x *HealthReport) GetIsDiskLagging() bool {
+	if x != nil {
+		return x.IsDiskLagging
+	}
+	return false
+}
+
+func (x *HealthReport) GetIsNetworkSlow() bool {
+	if x != nil {
+		return x.IsNetworkSlow
+	}
+	return false
+}
+
+func (x *HealthReport) GetClockTime() int64 {
+	if x != nil {
+		return x.ClockTime
+	}
+	return 0
+}
+
 type DialBackResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsReachable bool                   `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
 	// The handshake was quick, but full packets then got no answer.
-	IsStalled     bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStalled bool `protobuf:"varint,2,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// The durations of the connection's setup, and of the exchange of full packets after it. Both are 0 unless both succeeded.
+	HandshakeMicroseconds uint32 `protobuf:"varint,120,opt,name=handshake_microseconds,json=handshakeMicroseconds,proto3" json:"handshake_microseconds,omitempty"`
+	ExchangeMicroseconds  uint32 `protobuf:"varint,121,opt,name=exchange_microseconds,json=exchangeMicroseconds,proto3" json:"exchange_microseconds,omitempty"`
+	// The dial has failed in a way that a lack of CPU time at either end explains.
+	IsHandshakeLate bool `protobuf:"varint,122,opt,name=is_handshake_late,json=isHandshakeLate,proto3" json:"is_handshake_late,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DialBackResponse) Reset() {
@@ -307,11 +339,32 @@ func (x *DialBackResponse) GetIsStalled() bool {
 	return false
 }
 
+func (x *DialBackResponse) GetHandshakeMicroseconds() uint32 {
+	if x != nil {
+		return x.HandshakeMicroseconds
+	}
+	return 0
+}
+
+func (x *DialBackResponse) GetExchangeMicroseconds() uint32 {
+	if x != nil {
+		return x.ExchangeMicroseconds
+	}
+	return 0
+}
+
+func (x *DialBackResponse) GetIsHandshakeLate() bool {
+	if x != nil {
+		return x.IsHandshakeLate
+	}
+	return false
+}
+
 var File_internal_protocol_pb_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xab\x05\n" +
+	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\x9a\x06\n" +
 	"\fHealthReport\x12:\n" +
 	"\n" +
 	"disk_space\x18\x01 \x01(\x0e2\x1b.telwick.internal.DiskSpaceR\tdiskSpace\x12(\n" +
@@ -333,11 +386,18 @@ const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\vis_flapping\x18\x0e \x01(\bR\n" +
 	"isFlapping\x12'\n" +
 	"\x0fblocked_address\x18\x0f \x01(\tR\x0eblockedAddress\x12(\n" +
-	"\x10stalled_peer_ids\x18\x10 \x03(\x04R\x0estalledPeerIds\"T\n" +
+	"\x10stalled_peer_ids\x18\x10 \x03(\x04R\x0estalledPeerIds\x12&\n" +
+	"\x0fis_disk_lagging\x18x \x01(\bR\risDiskLagging\x12&\n" +
+	"\x0fis_network_slow\x18y \x01(\bR\risNetworkSlow\x12\x1d\n" +
+	"\n" +
+	"clock_time\x18z \x01(\x03R\tclockTime\"\xec\x01\n" +
 	"\x10DialBackResponse\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x02 \x01(\bR\tisStalled*d\n" +
+	"is_stalled\x18\x02 \x01(\bR\tisStalled\x125\n" +
+	"\x16handshake_microseconds\x18x \x01(\rR\x15handshakeMicroseconds\x123\n" +
+	"\x15exchange_microseconds\x18y \x01(\rR\x14exchangeMicroseconds\x12*\n" +
+	"\x11is_handshake_late\x18z \x01(\bR\x0fisHandshakeLate*d\n" +
 	"\tDiskSpace\x12\x15\n" +
 	"\x11DISK_SPACE_NORMAL\x10\x00\x12\x12\n" +
 	"\x0eDISK_SPACE_LOW\x10\x01\x12\x13\n" +

@@ -975,8 +975,10 @@ type ReplicaControl struct {
 	RemovalSplits []*SplitEntry `protobuf:"bytes,21,rep,name=removal_splits,json=removalSplits,proto3" json:"removal_splits,omitempty"`
 	// With removal: the sender's history, all closed. The recipient quarantines its data if that lacks one of its writes.
 	RemovalBranches []*Branch `protobuf:"bytes,95,rep,name=removal_branches,json=removalBranches,proto3" json:"removal_branches,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With health: a client has got no answer from the recipient, which should check whether it is reachable.
+	RequestsProbe bool `protobuf:"varint,120,opt,name=requests_probe,json=requestsProbe,proto3" json:"requests_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaControl) Reset() {
@@ -1107,6 +1109,13 @@ func (x *ReplicaControl) GetRemovalBranches() []*Branch {
 		return x.RemovalBranches
 	}
 	return nil
+}
+
+func (x *ReplicaControl) GetRequestsProbe() bool {
+	if x != nil {
+		return x.RequestsProbe
+	}
+	return false
 }
 
 type isReplicaControl_Kind interface {
@@ -1710,7 +1719,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
 	"\rstart_version\x18- \x01(\x04R\fstartVersion\x12\x1b\n" +
-	"\tend_index\x18. \x01(\x04R\bendIndex\"\xbb\x05\n" +
+	"\tend_index\x18. \x01(\x04R\bendIndex\"\xe2\x05\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +
@@ -1722,7 +1731,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplits\x12C\n" +
-	"\x10removal_branches\x18_ \x03(\v2\x18.telwick.internal.BranchR\x0fremovalBranchesB\x06\n" +
+	"\x10removal_branches\x18_ \x03(\v2\x18.telwick.internal.BranchR\x0fremovalBranches\x12%\n" +
+	"\x0erequests_probe\x18x \x01(\bR\rrequestsProbeB\x06\n" +
 	"\x04kind\"\xcb\x02\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +

@@ -51,6 +51,9 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 		if IsLookupPending(err) {
 			return nil, pendingLookupError{notSentError{failure}}
 		}
+		if errors.Is(err, errNoHandshake) {
+			return nil, interruptedHandshakeError{notSentError{failure}}
+		}
 		return nil, notSentError{failure}
 	}
 	d.certificates.addUntilClosed(conn, d.TLS)
@@ -79,7 +82,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	conn, err := d.startConn(stream, target, channel)
 	if !stop() {
-		err = fmt.Errorf("no handshake, as from a paused node or an --http-listen address: %w", ctx.Err())
+		err = fmt.Errorf("%w: %w", errNoHandshake, ctx.Err())
 	}
 	if err == nil && channel == pb.Channel_CHANNEL_RAFT {
 		err = conn.admit(d.AdmitPeer, channel)
@@ -186,5 +189,17 @@ func (e notSentError) Unwrap() error { return e.cause }
 // IsNotSent reports whether err proves that the request never left this process.
 func IsNotSent(err error) bool {
 	_, ok := errors.AsType[notSentError](err)
+	return ok
+}
+
+var errNoHandshake = errors.New("no handshake, as from a paused node or an --http-listen address")
+
+type interruptedHandshakeError struct{ notSentError }
+
+func (e interruptedHandshakeError) Unwrap() error { return e.notSentError }
+
+// IsHandshakeInterrupted reports whether err is from a dial whose context ended after the network had connected it.
+func IsHandshakeInterrupted(err error) bool {
+	_, ok := errors.AsType[interruptedHandshakeError](err)
 	return ok
 }

@@ -142,6 +142,14 @@ func (c *testCluster) getTarget(nodeID uint64) wire.Target {
 	return wire.Target{Address: address, NodeID: nodeID}
 }
 
+// idleProber finds no fault.
+type idleProber struct{}
+
+func (idleProber) ListBlockedNodeIDs() []uint64 { return nil }
+func (idleProber) IsUnanswered() bool           { return false }
+func (idleProber) IsNetworkSlow() bool          { return false }
+func (idleProber) RequestProbe()                {}
+
 // sizedFS is a disk of 100 GiB, which has less than its reserve free while isFull.
 type sizedFS struct {
 	vfs.FS
@@ -200,7 +208,7 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	node.registry = prometheus.NewRegistry()
 	config := Config{
 		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c,
-		Disk: disk, ListBlockedNodeIDs: func() []uint64 { return nil }, AreProbesUnanswered: func() bool { return false },
+		Disk: disk, Prober: idleProber{},
 		Incarnation: rand.Uint64(), Files: files, Marker: c.markers[nodeID],
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
 		Hooks: hooks, Metrics: node.registry,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
@@ -33,11 +34,23 @@ type Disk interface {
 	IsFull() bool
 	TimeLogSync(sync func() (hasWritten bool, err error)) error
 	GetSyncLatency() time.Duration
+	NewSyncSampler() *diskmonitor.SyncSampler
+}
+
+// Prober checks the node's network from outside. *reachability.Prober implements it. Its methods must be cheap.
+type Prober interface {
+	// These supply the fields of health.Sample.
+	ListBlockedNodeIDs() []uint64
+	IsUnanswered() bool
+	IsNetworkSlow() bool
+	// RequestProbe asks for a check of the node's port ahead of the periodic one.
+	RequestProbe()
 }
 
 // healthMonitor connects a health.Tracker to the loop, which owns it.
 type healthMonitor struct {
 	*health.Tracker
+	syncs          *diskmonitor.SyncSampler
 	loopDelay      time.Duration
 	loggedKinds    []health.Kind
 	stalledPeerIDs []uint64
@@ -97,7 +110,7 @@ func (l *loop) tickHealth() {
 	isBlocked := len(sample.BlockedNodeIDs) > 0
 	l.environment.MustDelayCampaigns = isBlocked
 	l.environment.ElectionSyncTicks = uint64(electionSyncCount * sample.SyncLatency.Truncate(electionSyncUnit) / group.TickInterval)
-	mustSearchNow := isUrgent && (isBlocked || l.health.GetReport().IsDiskStalled)
+	mustSearchNow := isUrgent && (isBlocked || l.health.GetReport().IsDiskStalled || l.health.GetReport().IsDiskLagging)
 	if (mustSearchNow || tick%leaderSearchTicks == 0) && l.health.MayHaveBetterLeader() {
 		l.updateGroups(func(g *group.Group) {
 			g.TransferLeadership(func(nodeID uint64) bool { return l.health.IsBetterLeader(g.Descriptor(), nodeID, l.config.NodeID) })
@@ -107,10 +120,12 @@ func (l *loop) tickHealth() {
 
 func (l *loop) sampleHealth() health.Sample {
 	sample := health.Sample{
-		SyncLatency: l.config.Disk.GetSyncLatency(), LoopDelay: l.health.loopDelay, BlockedNodeIDs: l.config.ListBlockedNodeIDs(),
+		SyncLatency: l.config.Disk.GetSyncLatency(), LoopDelay: l.health.loopDelay, BlockedNodeIDs: l.config.Prober.ListBlockedNodeIDs(),
 		IsThrottled: l.throttle.isLimiting(), HasWaitingWrites: l.throttle.takeHasDelayed(), HasLateRewrites: l.config.Scheduler.HasLateRewrites(),
-		AreProbesUnanswered: l.config.AreProbesUnanswered(), StalledPeerIDs: l.health.stalledPeerIDs,
+		AreProbesUnanswered: l.config.Prober.IsUnanswered(), IsNetworkSlow: l.config.Prober.IsNetworkSlow(), StalledPeerIDs: l.health.stalledPeerIDs,
 	}
+	sample.ClockTime = l.environment.Time
+	sample.LatestSyncLatency, sample.HasSynced = l.health.syncs.TakeLatency()
 	if len(sample.BlockedNodeIDs) > 0 {
 		sample.BlockedAddress = l.config.Dialer.Identity().Address
 	}
@@ -134,6 +149,22 @@ func (l *loop) announceHealth(report *pb.HealthReport) {
 	envelope := transport.Envelope{Control: pb.Marshal(health.EncodeNotice(report))}
 	for nodeID := range l.peers.Neighbors {
 		l.outbox.send(group.Message{Envelope: envelope, NodeID: nodeID, Flush: group.FlushLazily})
+	}
+}
+
+// reportSilentPeer tells peerID that a client has got no answer from it. A peer whose port is blocked cannot see that.
+func (l *loop) reportSilentPeer(peerID uint64) {
+	if l.health.TakeProbeRequest(time.Now(), peerID) {
+		notice := health.EncodeNotice(l.health.GetReport())
+		notice.RequestsProbe = true
+		l.outbox.send(group.Message{Envelope: transport.Envelope{Control: pb.Marshal(notice)}, NodeID: peerID, Flush: group.FlushAfterRound})
+	}
+}
+
+func (l *loop) receiveHealthNotice(fromNodeID uint64, notice *pb.ReplicaControl) {
+	l.health.SetPeerReport(time.Now(), fromNodeID, notice.HealthReport)
+	if notice.RequestsProbe {
+		l.config.Prober.RequestProbe()
 	}
 }
 

@@ -84,10 +84,7 @@ type Config struct {
 	Disk            Disk
 	// NewWaiter is nil on simulated time.
 	NewWaiter func() (wakeup.Waiter, error)
-	// ListBlockedNodeIDs returns the nodes that cannot connect to this one. It must be cheap.
-	ListBlockedNodeIDs func() []uint64
-	// AreProbesUnanswered supplies health.Sample.AreProbesUnanswered. It must be cheap.
-	AreProbesUnanswered func() bool
+	Prober    Prober
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
 	OnFatal func(error)
 	// Hooks is nil outside simulations.

@@ -17,7 +17,8 @@ const (
 	maxTableWeight    = 1 << 15
 	ordinalsPerWeight = 16
 
-	maxClockLeadMilliseconds = 5_000
+	// MaxClockLeadMilliseconds is how far the issue time of a request may be ahead of the time in its entry.
+	MaxClockLeadMilliseconds = 5_000
 	floorMarginMilliseconds  = 250
 )
 

@@ -108,7 +108,7 @@ func containsRequest(owned position.Interval, request *pb.WriteRequest) bool {
 // future that its eviction would raise the floor above other clients' clocks.
 func (s *State) checkIssueTime(request *pb.WriteRequest, commandTime int64) *pb.Error {
 	partitionTime := s.GetPartitionTime(commandTime)
-	if request.IssuedAt > s.applied.EvictionFloor && request.IssuedAt <= partitionTime+maxClockLeadMilliseconds {
+	if request.IssuedAt > s.applied.EvictionFloor && request.IssuedAt <= partitionTime+MaxClockLeadMilliseconds {
 		return nil
 	}
 	rejection := pb.Errorf(pb.Code_CODE_REQUEST_EXPIRED, "partition %d cannot deduplicate a request issued at %d: its eviction floor is %d and its time is %d",
