@@ -227,7 +227,7 @@ func (p *Prober) dialNode(ctx context.Context, target wire.Target) (*pb.DialBack
 	case err != nil:
 		return &pb.DialBackResponse{IsHandshakeLate: wire.IsHandshakeInterrupted(err) || handshakeTime > dialTimeout+maxTimerDelay}, err
 	case conn.ProbeAndClose(ctx) != nil:
-		return &pb.DialBackResponse{IsReachable: true, IsStalled: handshakeTime < maxHandshakeTime}, nil //nolint:nilerr // The handshake has succeeded.
+		return &pb.DialBackResponse{IsReachable: true, IsStalled: handshakeTime < maxHandshakeTime}, nil
 	}
 	return &pb.DialBackResponse{IsReachable: true, HandshakeMicroseconds: convertToMicroseconds(handshakeTime),
 		ExchangeMicroseconds: convertToMicroseconds(time.Since(startTime) - handshakeTime)}, nil
