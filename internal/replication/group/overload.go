@@ -45,10 +45,11 @@ func (g *Group) isCommitWindowFull() bool {
 	return q.hasTimedOut || q.window.getFreeSize() <= 0 || isOverdue
 }
 
-// checkStandingQueue returns the refusal of a new write, or nil. A bulk write has already waited for its own admission.
+// checkStandingQueue returns the refusal of a new write, or nil. A bulk write has already waited for its own
+// admission, and a large one keeps its share beside a queue of small ones.
 func (g *Group) checkStandingQueue(write *Write) *pb.Error {
 	queued := g.proposals.queued
-	if len(queued) < minStandingQueueLength || write.IsBulk || !g.isCongested() {
+	if len(queued) < minStandingQueueLength || write.IsBulk || write.Size > MaxCommandSize || !g.isCongested() {
 		return nil
 	}
 	maxDelay := defaultStandingQueueDelay
