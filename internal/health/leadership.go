@@ -68,7 +68,7 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	if currentSeverity == severityStalled && getSyncLatency(current) < min(commonStall, maxCommonStall) {
 		return false
 	}
-	if currentID == t.nodeID && currentSeverity == severitySlow && candidateSeverity == severityNone && t.hasRecoveredWithPeer(descriptor) {
+	if currentID == t.nodeID && currentSeverity == severitySlow && candidateSeverity == severityNone && t.hasRecovered(descriptor) {
 		currentSeverity = severityNone
 	}
 	if candidateSeverity != currentSeverity {
@@ -80,13 +80,18 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	return candidate != nil && countMembers(descriptor, candidate.SuspectedPeerIds) < countMembers(descriptor, current.GetUnreachablePeerIds())
 }
 
+// hasRecovered reports whether this node, which reports slowness, should keep a leadership.
+func (t *Tracker) hasRecovered(descriptor *pb.Descriptor) bool {
+	if t.lag.slowSampleCount >= laggingSampleCount && t.report.IsDiskLagging {
+		return false
+	}
+	return !isSlow(t.report) || t.hasRecoveredWithPeer(descriptor)
+}
+
 // hasRecoveredWithPeer reports whether this node has not been slow since another voter ceased to report slowness.
 // A node reports that for slowDuration afterwards, so after a shared slowdown, the last report to end shows no fault.
 func (t *Tracker) hasRecoveredWithPeer(descriptor *pb.Descriptor) bool {
-	return slices.ContainsFunc(descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool {
-		recoveryTime := t.peers[nodeID].recoveryTime
-		return !t.load.wasSlowAfter(recoveryTime) && !recoveryTime.Add(lagDuration).Before(t.lag.laggingUntil)
-	})
+	return slices.ContainsFunc(descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool { return !t.load.wasSlowAfter(t.peers[nodeID].recoveryTime) })
 }
 
 // affectsEveryQuorum reports whether a slow or full node takes part in each write, whichever voter leads.

@@ -144,7 +144,7 @@ func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthR
 	} else if now.Sub(peer.stallTime) > slowDuration {
 		peer.stallDuration = 0
 	}
-	if isSlowLeader(previous) && !isSlowLeader(report) {
+	if isSlow(previous) && !isSlow(report) {
 		peer.recoveryTime = now
 	}
 	t.peers[nodeID] = peer
