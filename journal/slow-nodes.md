@@ -25,6 +25,7 @@ Judging by the leader's commit latency was rejected: a node without leaderships 
 
 A leader's own connections keep working, so it learned of a blocked port only from its probe every 2 s, and writes took up to 4.2 s. A period of 0.7 s gave 2.9 s, at three times the idle connections.
 The client knows first. Its second attempt now names the silent node, the follower passes that on, and the leader probes at once.
+That alone still failed sometimes, because the notice travelled on a connection that the block had silenced. So a node also probes when a peer has been silent for 0.6 s.
 
 ## Overloaded nodes reported a blocked port
 

@@ -20,6 +20,7 @@ const (
 	noticeTicks = 3 * liveness.HeartbeatTicks
 	// leaderSearchTicks spaces the attempts to transfer a leadership, since each delays writes.
 	leaderSearchTicks = 2 * liveness.HeartbeatTicks
+	probeSilenceTicks = 2 * liveness.HeartbeatTicks
 	// An election gets the time of electionSyncCount syncs. Their latency counts in whole units, so that ordinary disks add nothing.
 	electionSyncCount = 5
 	electionSyncUnit  = 500 * time.Millisecond
@@ -107,6 +108,7 @@ func (l *loop) tickHealth() {
 	if isUrgent || tick%noticeTicks == 0 {
 		l.announceHealth(l.health.GetReport())
 	}
+	l.probeAfterSilence()
 	isBlocked := len(sample.BlockedNodeIDs) > 0
 	l.environment.MustDelayCampaigns = isBlocked
 	l.environment.ElectionSyncTicks = uint64(electionSyncCount * sample.SyncLatency.Truncate(electionSyncUnit) / group.TickInterval)
@@ -158,6 +160,17 @@ func (l *loop) reportSilentPeer(peerID uint64) {
 		notice := health.EncodeNotice(l.health.GetReport())
 		notice.RequestsProbe = true
 		l.outbox.send(group.Message{Envelope: transport.Envelope{Control: pb.Marshal(notice)}, NodeID: peerID, Flush: group.FlushAfterRound})
+	}
+}
+
+// probeAfterSilence checks this node's port when a peer has missed a heartbeat. A blocked port also
+// silences the connections that peers have opened, on which reportSilentPeer would arrive.
+func (l *loop) probeAfterSilence() {
+	for nodeID := range l.peers.Neighbors {
+		if l.peers.CountSilentTicks(nodeID) == probeSilenceTicks && l.peers.HasSentMessage(nodeID) && !l.peers.IsSuspected(nodeID) {
+			l.config.Prober.RequestProbe()
+			return
+		}
 	}
 }
 
