@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A client fetches a table once it has written minPlainCount values without it, whose encoding has cost the nodes more than sending it.
-	minPlainCount = 8
+	// A client fetches a table once it has written minOutdatedCount values without it, whose encoding has cost the nodes more than sending it.
+	minOutdatedCount = 8
 	// minTableFetchInterval outlasts most disagreements of nodes about the table.
 	minTableFetchInterval = 10 * time.Second
 )
@@ -25,9 +25,9 @@ type valueEncoder struct {
 	table atomic.Pointer[encodingTable]
 
 	mutex sync.Mutex
-	// plainCount counts the values whose nodes have offered another table.
-	plainCount int
-	fetchTime  time.Time
+	// outdatedCount counts the values whose nodes have offered another table.
+	outdatedCount int
+	fetchTime     time.Time
 }
 
 type encodingTable struct {
@@ -69,7 +69,7 @@ func (c *Client) startWrite(method wire.Method[*pb.WriteRequest, *pb.WriteRespon
 	}
 	return method.Start(c.calls, target, request, c.getAttemptTimeout(), func(response *pb.WriteResponse, err error) {
 		if err == nil {
-			c.observeOfferedTable(target, symbols.ID(response.SharedTableId), values, encodableCount)
+			c.observeOfferedTable(target, response.SharedTableDigest, values, encodableCount)
 		} else if isEncoded {
 			err = c.handleEncodedFailure(values, err)
 		}
@@ -90,20 +90,20 @@ func (c *Client) handleEncodedFailure(values *encodedValues, err error) error {
 	return err
 }
 
-// observeOfferedTable follows a write of encodableCount values, whose node has offered the table offeredID, or 0. It does not block.
-func (c *Client) observeOfferedTable(target wire.Target, offeredID symbols.ID, values *encodedValues, encodableCount int) {
+// observeOfferedTable follows a write of encodableCount values, whose node has offered the table with offeredDigest, or 0. It does not block.
+func (c *Client) observeOfferedTable(target wire.Target, offeredDigest uint64, values *encodedValues, encodableCount int) {
 	e := &c.values
-	if offeredID == 0 && values.hasFailed.Load() {
+	if offeredDigest == 0 && values.hasFailed.Load() {
 		e.table.CompareAndSwap(values.table, nil)
 	}
-	if table := e.table.Load(); offeredID == 0 || (table != nil && table.ID() == offeredID) {
+	if table := e.table.Load(); offeredDigest == 0 || (table != nil && table.Digest == offeredDigest) {
 		return
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.plainCount += encodableCount
-	if e.plainCount >= minPlainCount && time.Since(e.fetchTime) >= minTableFetchInterval {
-		e.plainCount, e.fetchTime = 0, time.Now()
+	e.outdatedCount += encodableCount
+	if e.outdatedCount >= minOutdatedCount && time.Since(e.fetchTime) >= minTableFetchInterval {
+		e.outdatedCount, e.fetchTime = 0, time.Now()
 		go c.fetchSharedTable(target)
 	}
 }

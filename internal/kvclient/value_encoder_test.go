@@ -19,16 +19,16 @@ func TestNodeWithoutEncodedWritesGetsPlainValuesAfterOneAttempt(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		value := []byte(strings.Repeat("a frequent value ", 20))
 		table := symbols.Train([][]byte{value, value, value}, func() {})
-		var offeredID atomic.Uint64
+		var offeredDigest atomic.Uint64
 		for nodeID, server := range m.servers {
 			wire.MethodGetSharedTable.Handle(server, func(context.Context, *pb.SharedTableRequest) (*pb.SharedTableResponse, error) {
-				offeredID.Store(0)
+				offeredDigest.Store(0)
 				return &pb.SharedTableResponse{Symbols: table.AppendEncoded(nil, new(table.Codes()))}, nil
 			})
 			wire.MethodWrite.Handle(server, func(_ context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 				response, err := m.applyWrite(nodeID, request)
 				if err == nil {
-					response.SharedTableId = offeredID.Load()
+					response.SharedTableDigest = offeredDigest.Load()
 				}
 				return response, err
 			})
@@ -46,7 +46,7 @@ func TestNodeWithoutEncodedWritesGetsPlainValuesAfterOneAttempt(t *testing.T) {
 			}
 			return c.Stats().Requests - earlierCount
 		}
-		for offeredID.Store(uint64(table.ID())); offeredID.Load() != 0; {
+		for offeredDigest.Store(1); offeredDigest.Load() != 0; {
 			require.EqualValues(t, 2, putValues(1))
 		}
 		require.Greater(t, putValues(1), uint64(2))

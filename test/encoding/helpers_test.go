@@ -42,7 +42,9 @@ type testCluster struct {
 
 func runCluster(t *testing.T, hooks testhook.Hooks, test func(*testCluster)) {
 	t.Parallel()
-	hooks.Sizes = map[testhook.Size]int64{testhook.DataBlockSize: 2 << 10, testhook.DataFileSize: 256 << 10, testhook.SharedTableSavings: 1 << 10}
+	sizes := map[testhook.Size]int64{testhook.DataBlockSize: 2 << 10, testhook.DataFileSize: 256 << 10, testhook.SharedTableSavings: 1 << 10}
+	maps.Copy(sizes, hooks.Sizes)
+	hooks.Sizes = sizes
 	synctest.Test(t, func(t *testing.T) {
 		cluster := virtualcluster.StartOfSize(t, 3, 2, func(config *server.Config) { config.Hooks = &hooks })
 		test(&testCluster{Cluster: cluster, expected: map[string]string{}, formatValue: formatPhoto})

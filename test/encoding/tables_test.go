@@ -2,8 +2,6 @@ package encoding
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +9,25 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 )
+
+// An encoded table omits the prefix that a symbol shares with the previous one, so tests look for a later part of name.
+const name, namePart = "~~QZJXKWVYBGFMHDPLU~~", "VYBGFM"
+
+// putNames writes records that contain name to one partition, and returns their keys.
+func (c *testCluster) putNames() (keys []string) {
+	for i := range 50 {
+		keys = append(keys, fmt.Sprint("photo{person}", i))
+		c.put(keys[i], fmt.Sprint(i, name, i))
+	}
+	return keys
+}
+
+func (c *testCluster) deleteRecords(keys []string) {
+	for _, key := range keys {
+		require.NoError(c, c.Store.Delete(c.Context(), []byte(key)))
+		delete(c.expected, key)
+	}
+}
 
 func TestTableFollowsRecordsThatChange(t *testing.T) {
 	runCluster(t, testhook.Hooks{}, func(c *testCluster) {
@@ -29,27 +46,20 @@ func TestTableFollowsRecordsThatChange(t *testing.T) {
 }
 
 func TestSymbolOfDeletedValuesLeavesEveryDiskWithinPurgeAfter(t *testing.T) {
-	// An encoded table omits the prefix that a symbol shares with the previous one, so the test looks for a later part.
-	const purgeAfter, name, namePart = 3 * time.Minute, "~~QZJXKWVYBGFMHDPLU~~", "VYBGFM"
+	const purgeAfter = 3 * time.Minute
 	for _, isWriting := range []bool{false, true} {
 		t.Run(fmt.Sprint("writing=", isWriting), func(t *testing.T) {
 			runCluster(t, testhook.Hooks{}, func(c *testCluster) {
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", purgeAfter.String()))
 				// The partitions that lack these records log the symbol too.
-				for i := range 50 {
-					c.put(fmt.Sprint("photo{person}", i), fmt.Sprint(i, name, i))
-				}
-				deletedKeys := slices.Collect(maps.Keys(c.expected))
+				deletedKeys := c.putNames()
 				c.startEncoding()
 				require.Contains(c, string(c.fetchTable(c.Nodes[0]).Encoded), namePart)
 				time.Sleep(purgeAfter / 3) // A flush stores the table.
 				c.writeUntilEncoded()
 
 				deadline := time.Now().Add(purgeAfter)
-				for _, key := range deletedKeys {
-					require.NoError(c, c.Store.Delete(c.Context(), []byte(key)))
-					delete(c.expected, key)
-				}
+				c.deleteRecords(deletedKeys)
 				for ; time.Until(deadline) > 0; time.Sleep(2 * time.Second) {
 					if isWriting {
 						c.putRecords(20)
@@ -62,4 +72,28 @@ func TestSymbolOfDeletedValuesLeavesEveryDiskWithinPurgeAfter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A client that kept its table would use symbols that the partitions have dropped, and their leaders would decode its values.
+func TestClientFollowsARenewalOfItsTable(t *testing.T) {
+	const lifetime = 2 * time.Minute
+	runCluster(t, testhook.Hooks{Sizes: map[testhook.Size]int64{testhook.SharedTableLifetimeMs: lifetime.Milliseconds()}}, func(c *testCluster) {
+		c.formatValue = func(revision int) string { return formatPhoto(revision % keyCount) }
+		deletedKeys := c.putNames()
+		c.startEncoding()
+		first := c.fetchTable(c.Nodes[0])
+		require.Contains(c, string(first.Encoded), namePart)
+		c.deleteRecords(deletedKeys)
+		for range 20 {
+			c.putRecords(50)
+			time.Sleep(lifetime / 25)
+		}
+		renewed := c.fetchTable(c.Nodes[0])
+		require.Equal(c, first.ID(), renewed.ID())
+		require.NotContains(c, string(renewed.Encoded), namePart)
+
+		earlierCount := c.sumMetric(keptWrites)
+		c.put("photo1", formatPhoto(1)+name)
+		require.Equal(c, earlierCount+1, c.sumMetric(keptWrites))
+	})
 }

@@ -1510,10 +1510,10 @@ type WriteResponse struct {
 	Watermark      *Watermark `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The answer to a grant request.
 	GrantToken uint64 `protobuf:"fixed64,75,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
-	// The ID of the symbol table with which the client should encode values, or 0.
-	SharedTableId uint64 `protobuf:"fixed64,105,opt,name=shared_table_id,json=sharedTableId,proto3" json:"shared_table_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The XXH3 of the symbols with which the client should encode values, or 0.
+	SharedTableDigest uint64 `protobuf:"fixed64,105,opt,name=shared_table_digest,json=sharedTableDigest,proto3" json:"shared_table_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -1574,9 +1574,9 @@ func (x *WriteResponse) GetGrantToken() uint64 {
 	return 0
 }
 
-func (x *WriteResponse) GetSharedTableId() uint64 {
+func (x *WriteResponse) GetSharedTableDigest() uint64 {
 	if x != nil {
-		return x.SharedTableId
+		return x.SharedTableDigest
 	}
 	return 0
 }
@@ -3203,14 +3203,14 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
 	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
-	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xdf\x01\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xe7\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
 	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1f\n" +
 	"\vgrant_token\x18K \x01(\x06R\n" +
-	"grantToken\x12&\n" +
-	"\x0fshared_table_id\x18i \x01(\x06R\rsharedTableId\"\xdc\x01\n" +
+	"grantToken\x12.\n" +
+	"\x13shared_table_digest\x18i \x01(\x06R\x11sharedTableDigest\"\xdc\x01\n" +
 	"\n" +
 	"GetRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +

@@ -78,10 +78,14 @@ func (l *loop) prepareEncodedWrite(request *pb.WriteRequest, table *symbols.Tabl
 	writecodec.Decode(request, table)
 }
 
-// isTableOutdated reports whether current should replace logged, which may be nil. Renewals are half a lifetime apart,
-// whereas two nodes date one table slightly differently.
+// isTableOutdated reports whether current should replace logged, which may be nil. A renewal can have the same symbols.
+// It follows after half a lifetime, whereas two nodes date one table only slightly differently.
 func (l *loop) isTableOutdated(logged, current *statemachine.SharedTable) bool {
-	return logged == nil || logged.ID() != current.ID() || current.SampleTime-logged.SampleTime > l.sharedTables.getLifetime().Milliseconds()/4
+	if logged == nil {
+		return true
+	}
+	lead := current.SampleTime - logged.SampleTime
+	return (lead > 0 && logged.Digest != current.Digest) || lead > l.sharedTables.getLifetime().Milliseconds()/4
 }
 
 func (l *loop) demandTable(r *replica, table *statemachine.SharedTable, savedSize int) {
@@ -112,6 +116,6 @@ func (l *loop) proposeTable(r *replica, table *pb.SharedTable) (isProposed bool)
 // offerTable tells the client of response with which table to encode its values. It runs on the loop.
 func (l *loop) offerTable(response *pb.WriteResponse) {
 	if current := l.sharedTables.getCurrent(l.environment.Time); current != nil {
-		response.SharedTableId = uint64(current.ID())
+		response.SharedTableDigest = current.Digest
 	}
 }
