@@ -101,6 +101,10 @@ func (c *testCluster) removeHolderAndLoseLeader(s unappliedSplit) {
 	c.network.Heal()
 	c.isolateNode(s.holderID)
 	c.startNode(s.holderID)
+	// The leader has lost both connections, and ends its term. That would roll back a move beside a down voter.
+	c.waitUntil("the lagging node has the left side", func() bool {
+		return c.getReport(s.laggingID, firstPartitionID).GetRoute().GetPartition().Interval() != position.All()
+	})
 	c.startMove(firstPartitionID, 4, s.holderID)
 	require.NotContains(c.t, c.waitForMove(firstPartitionID), s.holderID)
 	time.Sleep(time.Second)
