@@ -93,6 +93,7 @@ func TestSnapshotAcrossASplitMakesItsRecipientApplyThatSplit(t *testing.T) {
 // removeHolderAndLoseLeader moves the left side from the isolated holder to node 4, while the lagging node
 // refuses the right side. It then crashes the leader. The holder has the last copy of the right side.
 func (c *testCluster) removeHolderAndLoseLeader(s unappliedSplit) {
+	term := c.waitForLeader(firstPartitionID).Term
 	c.crashNode(s.holderID)
 	lagging := c.nodes[s.laggingID]
 	rightID := c.nodes[s.leaderID].routes.local.Locate(c.waitForLeader(firstPartitionID).Partition.Interval().End).Partition.PartitionId
@@ -102,9 +103,7 @@ func (c *testCluster) removeHolderAndLoseLeader(s unappliedSplit) {
 	c.isolateNode(s.holderID)
 	c.startNode(s.holderID)
 	// The leader has lost both connections, and ends its term. That would roll back a move beside a down voter.
-	c.waitUntil("the lagging node has the left side", func() bool {
-		return c.getReport(s.laggingID, firstPartitionID).GetRoute().GetPartition().Interval() != position.All()
-	})
+	c.waitUntil("the leader has a new term", func() bool { return c.waitForLeader(firstPartitionID).Term > term })
 	c.startMove(firstPartitionID, 4, s.holderID)
 	require.NotContains(c.t, c.waitForMove(firstPartitionID), s.holderID)
 	time.Sleep(time.Second)
