@@ -62,6 +62,9 @@ of 48 to 100 KiB took 0.5 to 1.3 ms of a round that had replies or an acknowledg
 | Syncs a second and node, in about 203 cycles | 320 | 230 |
 | Demotions a second and node | 17 | 4 |
 
+On the 32-core guest, whose host was noisy and whose writer was late, it took `dense` at 5,000 writes/s from 175; 166; 154 to 170; 202; 152 thousand records per
+CPU-second, and its p99 from 27; 21; 28 to 16; 16; 31 ms.
+
 ## Outdated routes
 
 The quiet `night` had a p99 of 8 to 11.5 ms, and 0.3 to 1% of its writes were slow although no leader had seen them as slow. After each split, each of the 128 clients is refused once.
