@@ -1,5 +1,7 @@
 # Encoding the values of delta rows
 
+[Encoding a value once](encode-once.md) has since replaced the worker and the sealed batches.
+
 ## Problem
 
 Delta rows were raw. Every page encoded them again, then the rewrite did, and Pebble flushed and compacted 1 KB for a value that takes 280 B in a block.

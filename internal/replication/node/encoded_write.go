@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// A table takes about 50 KiB. A partition logs one once it would have saved minTableSavings bytes.
+	// A table takes about 35 KiB. A partition logs one once it would have saved minTableSavings bytes.
 	minTableSavings = 8 << 10
-	// minTableInterval keeps the tables that a node's leaders log to about 2 MB/s for each follower.
+	// minTableInterval keeps the tables that a node's leaders log to about 1.5 MB/s for each follower.
 	minTableInterval = 25 * time.Millisecond
 	// tableRetryTicks is the least time between two tables of a partition.
 	tableRetryTicks = group.TicksPerSecond
