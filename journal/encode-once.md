@@ -109,7 +109,7 @@ The writer had one shared CPU, and its median latency rose by about 0.4 ms with 
 | Segment rewrites | 19.9 | 13.8 | 19.5 | 7 |
 | **Sum, of the servers' total** | 54 of 254 | 50 of 293 | 66 of 344 | 21 |
 
-The floor assumes 0.1 µs for each cache line that must miss, and the measured system calls for the bytes that a write causes. No remaining part exceeds 5% of the total.
+The floor assumes 0.1 µs for each cache line that must miss, and the measured system calls for the bytes that a write causes. No remaining part exceeds 6% of the total.
 
 - **The request table** spent 7 µs at night in a map: two lookups and an insertion, each with about three misses, and later a deletion. An array of 4-byte slots that evictions do not touch takes about 2 in `dense`.
 - **A rewrite** now takes the stored key of the record that a row replaces (2 µs), stops marking codes once it has all of the old file's (0.7), and skips three of four trials for the shared table (1).
