@@ -23,7 +23,8 @@ Figures are the share of the capacity that succeeded at three times the capacity
 | The load shedder instead of the prediction; no hedge while the leader commits; a retry delay of 200 ms instead of 20 | | 0.82 | 0.92 | Kept |
 
 **I guessed wrong that refusing is cheap enough.** With 300 clients, the servers answered 55,000 refusals a second and committed 300 writes. Each connection has a goroutine, and the event loop is one among them, so receiving starved the work that it was for.
-Only the clients can end that. Their hedges made it worse: every write that took 250 ms was sent to a follower too.
+Only the clients can end that. Their hedges made it worse: every write that took 250 ms was sent to a follower too. Postponing a hedge while other writes succeed
+helped only clients with many writes, so a client now waits the whole second for a node that has recently been slow or refused.
 
 These were rejected by reasoning:
 

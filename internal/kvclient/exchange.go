@@ -175,10 +175,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				timer.Reset(extension)
 				continue
 			}
-			if extension := e.getHedgeExtension(); extension > 0 {
-				timer.Reset(extension)
-				continue
-			}
 			if index := slices.IndexFunc(e.pending, e.isInTransit); index >= 0 {
 				if transitTime += transferCheckInterval; transitTime > minSlowTransferTime {
 					e.client.transfers.recordProgress(e.pending[index])
@@ -201,16 +197,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 		transitTime = 0
 		timer.Reset(min(delay, time.Until(e.state.deadline)))
 	}
-}
-
-// getHedgeExtension postpones the hedge of a write while its leader commits other writes. A follower could only
-// redirect it, and under overload every write would be sent twice.
-func (e *exchange[Response]) getHedgeExtension() time.Duration {
-	if e.kind != kindWrite || e.awaitedNodeID == 0 {
-		return 0
-	}
-	startTime := e.pending[len(e.pending)-1].startTime
-	return min(silentHedgeDelay-time.Since(e.client.health.getWriteTime(e.awaitedNodeID)), hedgeDelay-time.Since(startTime), time.Until(e.state.deadline))
 }
 
 // isInTransit reports whether the link may still be carrying attempt. A hedge would then only compete
@@ -409,8 +395,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 			go c.reloadDirectory()
 		}
 	}
-	// A refusal without a delay, as for an unusable symbol table, says nothing about the load.
-	if e.kind == kindWrite && coded.Code == pb.Code_CODE_OVERLOADED && coded.RetryAfterMs > 0 && !e.state.mayHaveEffect {
+	if e.kind == kindWrite && isCongestionRefusal(err) && !e.state.mayHaveEffect {
 		return e.handleOverload(err)
 	}
 	// Another replica holds the write until it knows the next leader.
@@ -418,6 +403,12 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		return 0, nil
 	}
 	return e.getRetryDelay(err), nil
+}
+
+// isCongestionRefusal is false for a refusal without a delay, as for an unusable symbol table, which says nothing about the load.
+func isCongestionRefusal(err error) bool {
+	coded := pb.ToError(err)
+	return coded.Code == pb.Code_CODE_OVERLOADED && coded.RetryAfterMs > 0
 }
 
 // handleOverload returns the results of handleFailure for the refusal of a write that has had no effect so far.

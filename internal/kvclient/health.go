@@ -25,6 +25,8 @@ const (
 	// silentHedgeDelay replaces hedgeDelay for a node that has just left an attempt unanswered. For one
 	// that has just answered, it is added to that latency, unless the request is large.
 	silentHedgeDelay = 250 * time.Millisecond
+	// A node that has recently taken minCongestionDelay for a write gets all of hedgeDelay for the next ones.
+	minCongestionDelay = 150 * time.Millisecond
 )
 
 // nodeState is what recent attempts showed about one node.
@@ -41,8 +43,8 @@ type nodeState struct {
 	// callLatency is that of the last write or get, which ended at callTime.
 	callLatency time.Duration
 	callTime    time.Time
-	// writeTime is when a write last succeeded.
-	writeTime time.Time
+	// congestedUntil follows a slow write, or a refusal for overload.
+	congestedUntil time.Time
 }
 
 // nodeHealth ranks the replicas of a partition. It affects speed only.
@@ -65,19 +67,13 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 		if kind != kindPage {
 			state.callLatency, state.callTime = latency, now
 		}
-		if kind == kindWrite {
-			state.writeTime = now
-		}
 	case wire.IsNotSent(err):
 		state.unreachableUntil = now.Add(unreachablePeriod)
 	}
+	if kind == kindWrite && ((err == nil && latency >= minCongestionDelay) || (err != nil && isCongestionRefusal(err))) {
+		state.congestedUntil = now.Add(healthSampleLifetime)
+	}
 	h.nodes[nodeID] = state
-}
-
-func (h *nodeHealth) getWriteTime(nodeID uint64) time.Time {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.nodes[nodeID].writeTime
 }
 
 // recordTimeout notes that nodeID has left an attempt unanswered for its hedge delay.
@@ -148,6 +144,9 @@ func (h *nodeHealth) chooseReplica(kind requestKind, isLarge bool, candidates []
 		return slices.Compare(rankA[:], rankB[:])
 	}).target
 	switch {
+	case kind == kindWrite && now.Before(h.nodes[chosen.NodeID].congestedUntil):
+		// A follower could only redirect the write, and under overload every write would be sent twice.
+		return chosen, hedgeDelay
 	case now.Before(h.nodes[chosen.NodeID].silentUntil):
 		return chosen, silentHedgeDelay
 	case !isLarge && now.Sub(h.nodes[chosen.NodeID].callTime) < healthSampleLifetime:

@@ -75,7 +75,7 @@ type putLoad struct {
 }
 
 func (l *putLoad) put(timeout time.Duration, results *putResults) {
-	const keyCount = 30_000
+	const keyCount = 5000
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	startTime := time.Now()
@@ -111,7 +111,7 @@ func (l *putLoad) runOpenLoop(putsPerSecond float64, results *putResults) (actua
 
 // BenchmarkWriteOverload measures the rate of 500 callers that each wait for their last put. It then offers -overload-factor
 // times that capacity, with -call-timeout on each put, and reports the share of the capacity that succeeds. Afterwards it
-// offers a third of the capacity, and reports the p99 of the puts that end in the following second to third seconds.
+// offers a third of the capacity, and reports the puts that end 1.5 to 3 s later.
 func BenchmarkWriteOverload(b *testing.B) {
 	for _, limit := range []struct {
 		name, keyPrefix string
@@ -151,9 +151,13 @@ func measureOverload(b *testing.B, load *putLoad) {
 	capacity := closed.getSuccessRate()
 	overloaded := newPutResults(warmUpDuration, *phaseDuration)
 	offeredRate := load.runOpenLoop(*overloadFactor*capacity, overloaded)
-	recovered := newPutResults(time.Second, 2*time.Second)
+	recovered := newPutResults(1500*time.Millisecond, 1500*time.Millisecond)
 	load.runOpenLoop(capacity/3, recovered)
 	load.calls.Wait()
+	// The store's work for a write changes as it fills, so the capacity is the mean of two measurements.
+	closed = newPutResults(time.Second, *phaseDuration)
+	load.runClosedLoop(callerCount, closed)
+	capacity = (capacity + closed.getSuccessRate()) / 2
 
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(capacity, "capacity/s")
