@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -160,12 +161,20 @@ func (d measuredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 // putRandomValues writes size incompressible bytes under the same keys each time, at 1 MB/s.
-func (c *testCluster) putRandomValues(size int) {
+func (c *testCluster) putRandomValues(size int) { c.putRandomValuesIn(position.All(), size) }
+
+// putRandomValuesIn is putRandomValues for the keys in interval.
+func (c *testCluster) putRandomValuesIn(interval position.Interval, size int) {
 	const valueSize = 50_000
-	for i := range size / valueSize {
+	for i, remainingCount := 0, size/valueSize; remainingCount > 0; i++ {
+		key := fmt.Append(nil, "random", i)
+		if !interval.Contains(position.OfKey(key)) {
+			continue
+		}
+		remainingCount--
 		value := make([]byte, valueSize)
 		_, _ = rand.Read(value)
-		_, err := c.Store.Put(c.Context(), fmt.Append(nil, "random", i), value)
+		_, err := c.Store.Put(c.Context(), key, value)
 		require.NoError(c, err)
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -185,7 +194,8 @@ func TestCutNeverMakesAPutFail(t *testing.T) {
 		require.Contains(t, body, `"code":"disk_full"`)
 
 		expected, cut := c.readCut(""), c.createCut(kvclient.CutOptions{IsShort: true})
-		c.putRandomValues(dataSize / 10)
+		// A rewrite of every file would leave no room for the pins, so only one partition changes.
+		c.putRandomValuesIn(position.Segment(0, 2), dataSize/10)
 		time.Sleep(time.Minute)
 		require.Equal(t, expected, c.readCut(cut.ID))
 		var pinnedBytes int64 // Whether one node has replaced a file of the cut depends on the time of its last rewrite.
