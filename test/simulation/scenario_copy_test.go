@@ -37,7 +37,7 @@ var destinationFaults = []string{
 
 func init() {
 	scenarios["copy to a locked destination"] = (*injector).checkLockedCopy
-	requiredCounters = append(requiredCounters, "scenario: copy to a locked destination")
+	requireScenario("copy to a locked destination")
 }
 
 // lockedCopy runs `copy --follow` from the cluster of the run to a second one, which has faults of its

@@ -17,6 +17,7 @@ func init() {
 	scenarios["recovery under faults after a power loss of all"] = (*injector).checkRecoveryUnderFaults
 	scenarios["recovery from an old disk, and the return of lost splits and moves"] = (*injector).checkRecoveryFromOldDisk
 	scenarios["recovery beside a running pair"] = (*injector).checkRecoveryBesideRunningPair
+	requireScenario("recovery under faults after a power loss of all")
 }
 
 const (

@@ -22,7 +22,7 @@ var upgradeFaults = []string{"crash", "graceful restart", "pause", "failed syncs
 
 func init() {
 	scenarios["upgrade with rollbacks"] = (*injector).checkUpgrade
-	requiredCounters = append(requiredCounters, "scenario: upgrade with rollbacks")
+	requireScenario("upgrade with rollbacks")
 }
 
 // checkUpgrade starts a second cluster at level 1, and upgrades and rolls back its nodes under load
