@@ -45,7 +45,7 @@ A restart, a restore, a recovery, an election and the right side of a split all 
 | The process releases the copy's lock too, to save a poll | After a restore to the middle of the run, it would unlock an incomplete copy. The controller's record is restored with the data |
 | The hashes of the unacknowledged deletions only in the checkpoint | The first design, since they could take 1 MB for a segment. A takeover on another host counted them twice: a job with 8 extra keys needed a limit of 16 |
 | A range and a checksum for each unacknowledged batch | Small, but a batch can apply in part, and a range within one tag needs keys |
-| **The hashes in the record too** | Chosen. A job has at most 16,384 deletions in flight, so its record grows by at most 256 KiB |
+| **The hashes in the record too** | Chosen. A job has at most 16,384 deletions in flight, so its record grows by at most 256 KiB. A hash outlasts its deletion there, and at first covered only the key, so a key that was created again was deleted without a count. It now covers the version |
 | Compare the streams of segments by a checksum at their end | Needs no disk space, but refuses only after the writes. A segment now copies its stream to a temporary file first |
 
 A deletion is counted in the checkpoint, then in the record, and then sent. A takeover uses the higher count: the latest checkpoint is exact, and an older or missing one is covered by the record.

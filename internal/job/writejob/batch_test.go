@@ -44,7 +44,7 @@ func TestDeletionsThatWaitForTheRateLimitAreNotCounted(t *testing.T) {
 
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Millisecond, cancel)
-		assert.ErrorIs(t, reconciler.deleteKeys(ctx, batch), context.Canceled)
+		assert.ErrorIs(t, reconciler.deleteKeys(ctx, &deletionBatch{batch, []uint64{1}}), context.Canceled)
 		assert.Zero(t, budget.GetState().Count)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -23,7 +24,7 @@ const keyHashSize = 8
 type DeletionState struct {
 	// Count includes every deletion that may have been sent.
 	Count int64 `json:"count"`
-	// Unacknowledged holds the key hashes of the counted deletions that may not have applied. Repeating one is not counted again.
+	// Unacknowledged holds the record hashes of the counted deletions that may not have applied. Repeating one is not counted again.
 	Unacknowledged []byte `json:"unacknowledged,omitempty"`
 }
 
@@ -82,6 +83,25 @@ func newDeletionBudget(record *Record, maxDeletes *int64, saved DeletionState) *
 	return b
 }
 
+// identifyRecord returns the hash by which the deletion of row is counted. It covers the version, so a key that is created
+// again counts again. The checkpoints of release 0.3.0 have hashes of only the key.
+func (b *DeletionBudget) identifyRecord(row *page.Row) uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if hash := xxh3.Hash(row.Key); b.unacknowledged[hash] != keyNotCounted {
+		return hash
+	}
+	return xxh3.HashSeed(row.Key, row.Version)
+}
+
+// isCounted reports whether an earlier process has counted the deletion of row.
+func (b *DeletionBudget) isCounted(row *page.Row) bool {
+	hash := b.identifyRecord(row)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.unacknowledged[hash] != keyNotCounted
+}
+
 // mergeState adds the deletions that the record has of earlier processes. stored may be nil.
 func (b *DeletionBudget) mergeState(stored *pb.SegmentState) {
 	if stored.GetDeletionCount() <= b.count {
@@ -126,18 +146,18 @@ func (b *DeletionBudget) adoptTakeover(ctx context.Context, accepted *pb.Segment
 	return nil
 }
 
-// sendDeletions calls write with each part of deletions that the limit admits.
-func (b *DeletionBudget) sendDeletions(ctx context.Context, deletions []kvclient.Mutation, write func([]kvclient.Mutation) error) error {
+// sendDeletions calls write with each part of deletions that the limit admits. hashes holds their results of identifyRecord.
+func (b *DeletionBudget) sendDeletions(ctx context.Context, deletions []kvclient.Mutation, hashes []uint64, write func([]kvclient.Mutation) error) error {
 	if b.record == nil {
 		return write(deletions)
 	}
-	for part := range slices.Chunk(deletions, b.maxInFlightCount) {
+	for part := range slices.Chunk(hashes, b.maxInFlightCount) {
 		if err := b.inFlight.Acquire(ctx, int64(len(part))); err != nil {
 			return err
 		}
 		err := b.reserve(ctx, part)
 		if err == nil {
-			err = write(part)
+			err = write(deletions[:len(part)])
 		}
 		if err == nil {
 			b.markAcknowledged(part)
@@ -146,12 +166,13 @@ func (b *DeletionBudget) sendDeletions(ctx context.Context, deletions []kvclient
 		if err != nil {
 			return err
 		}
+		deletions = deletions[len(part):]
 	}
 	return nil
 }
 
 // reserve admits all of deletions or none.
-func (b *DeletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutation) error {
+func (b *DeletionBudget) reserve(ctx context.Context, deletions []uint64) error {
 	newHashes, changeCount := b.addDeletions(deletions)
 	if err := b.commitLock.LockContext(ctx); err != nil {
 		b.removeDeletions(newHashes)
@@ -176,11 +197,10 @@ func (b *DeletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutat
 	return err
 }
 
-func (b *DeletionBudget) addDeletions(deletions []kvclient.Mutation) (newHashes []uint64, changeCount uint64) {
+func (b *DeletionBudget) addDeletions(deletions []uint64) (newHashes []uint64, changeCount uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, deletion := range deletions {
-		hash := xxh3.Hash(deletion.Key)
+	for _, hash := range deletions {
 		if b.unacknowledged[hash] == keyNotCounted {
 			newHashes = append(newHashes, hash)
 		}
@@ -202,11 +222,11 @@ func (b *DeletionBudget) removeDeletions(hashes []uint64) {
 }
 
 // markAcknowledged records that the destination has applied deletions.
-func (b *DeletionBudget) markAcknowledged(deletions []kvclient.Mutation) {
+func (b *DeletionBudget) markAcknowledged(deletions []uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, deletion := range deletions {
-		delete(b.unacknowledged, xxh3.Hash(deletion.Key))
+	for _, hash := range deletions {
+		delete(b.unacknowledged, hash)
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/segment"
@@ -81,7 +79,7 @@ func (g *DeletionGuard) PlanBudget(ctx context.Context, saved *DeletionState, ha
 	if budget.ignoresEarlierCount = hasLostWrites; !hasLostWrites {
 		budget.mergeState(g.Record.getInheritedState())
 	}
-	own, err := g.countKeys(ctx, "count deletions", g.Scope, g.Segment, budget.unacknowledged)
+	own, err := g.countKeys(ctx, "count deletions", g.Scope, g.Segment, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +119,7 @@ func (g *DeletionGuard) planReservation(ctx context.Context, budget *DeletionBud
 			scope := g.Scope.Clone()
 			scope.Remove(g.Segment.Interval())
 			var err error
-			if others, err = g.countKeys(ctx, "count deletions of other segments", scope, segment.Segment{}, nil); err != nil {
+			if others, err = g.countKeys(ctx, "count deletions of other segments", scope, segment.Segment{}, budget); err != nil {
 				return err
 			}
 		}
@@ -131,8 +129,8 @@ func (g *DeletionGuard) planReservation(ctx context.Context, budget *DeletionBud
 	})
 }
 
-// countKeys leaves out the extra keys whose hashes are in unacknowledged.
-func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment, unacknowledged map[uint64]keyState) (keyCounts, error) {
+// countKeys leaves out the extra keys whose deletion budget has counted.
+func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment, budget *DeletionBudget) (keyCounts, error) {
 	intervals := job.SplitScope(scope, part, g.WorkerCount)
 	meter := job.StartMeter(g.Progress, phase, part, intervals...)
 	defer meter.Stop()
@@ -148,7 +146,7 @@ func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *posi
 		}
 		return job.MergeCursors(ctx, g.Source.NewCursor(interval, scan), existing, func(sourceRow, existingRow *page.Row) error {
 			tracker.Advance(cmp.Or(sourceRow, existingRow))
-			if sourceRow == nil && unacknowledged[xxh3.Hash(existingRow.Key)] != keyNotCounted {
+			if sourceRow == nil && budget.isCounted(existingRow) {
 				return nil
 			}
 			if existingRow != nil {

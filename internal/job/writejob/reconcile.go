@@ -123,13 +123,13 @@ func (r *Reconciler) WriteRun(ctx context.Context, run *kvclient.Run, interval p
 
 // compareRun returns the records of blocks that must be written, and deletes the extra keys.
 func (r *Reconciler) compareRun(ctx context.Context, blocks []byte, existing job.Cursor) (*kvclient.Run, error) {
-	differing, extra := new(kvclient.Run), r.Writer.NewBatch(0)
+	differing, extra := new(kvclient.Run), &deletionBatch{Batch: r.Writer.NewBatch(0)}
 	digest := make([]byte, 0, page.ValueDigestSize)
 	source := job.NewBlockCursor(blocks)
 	var differingRows []*page.Row
 	err := job.MergeCursors(ctx, source, existing, func(row, existingRow *page.Row) error {
 		if row == nil {
-			return r.addExtraKey(ctx, extra, existingRow.Key)
+			return r.addExtraKey(ctx, extra, existingRow)
 		}
 		isEqual := existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, row.Value), existingRow.Value)
 		if r.countRecord(existingRow != nil, isEqual) {
@@ -159,12 +159,19 @@ func addBlockRows(run *kvclient.Run, source *job.BlockCursor, rows []*page.Row) 
 	}
 }
 
-func (r *Reconciler) addExtraKey(ctx context.Context, extra *Batch, key []byte) error {
+// deletionBatch has a result of DeletionBudget.identifyRecord for each mutation.
+type deletionBatch struct {
+	*Batch
+	hashes []uint64
+}
+
+func (r *Reconciler) addExtraKey(ctx context.Context, extra *deletionBatch, row *page.Row) error {
 	r.extra.Add(1)
 	if r.Deletions == nil {
 		return nil
 	}
-	extra.Add(kvclient.Mutation{Key: key, Delete: true})
+	extra.Add(kvclient.Mutation{Key: row.Key, Delete: true})
+	extra.hashes = append(extra.hashes, r.Deletions.identifyRecord(row))
 	if len(extra.Mutations) < r.DeletionLimiter.GetBatchSize(job.BatchesPerSecond, extra.maxCount) && len(extra.data) < job.PageSize {
 		return nil
 	}
@@ -176,11 +183,13 @@ func (r *Reconciler) PaceDeletions(ctx context.Context, count int) error {
 	return r.DeletionLimiter.Wait(ctx, count, r.DeletionLimiter.GetBatchSize(job.BatchesPerSecond, kvclient.MaxBatchMutations))
 }
 
-func (r *Reconciler) deleteKeys(ctx context.Context, extra *Batch) error {
+func (r *Reconciler) deleteKeys(ctx context.Context, extra *deletionBatch) error {
 	if len(extra.Mutations) == 0 {
 		return nil
 	}
 	defer extra.Reset()
+	hashes := extra.hashes
+	extra.hashes = nil
 	if err := r.PaceDeletions(ctx, len(extra.Mutations)); err != nil {
 		return err
 	}
@@ -188,7 +197,7 @@ func (r *Reconciler) deleteKeys(ctx context.Context, extra *Batch) error {
 	if err := r.Writer.waitForRateLimit(ctx, len(extra.Mutations)); err != nil {
 		return err
 	}
-	return r.Deletions.sendDeletions(ctx, extra.Mutations, func(deletions []kvclient.Mutation) error {
+	return r.Deletions.sendDeletions(ctx, extra.Mutations, hashes, func(deletions []kvclient.Mutation) error {
 		return r.Writer.writeWith(ctx, r.Writer.Cluster.WriteBulkBatch, deletions)
 	})
 }

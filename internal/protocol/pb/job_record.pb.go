@@ -337,7 +337,7 @@ type SegmentState struct {
 	LockGeneration uint64 `protobuf:"varint,5,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
 	// A process of copy_id has taken the whole lock, and has checked the destination afterwards.
 	HasVerifiedLock bool `protobuf:"varint,6,opt,name=has_verified_lock,json=hasVerifiedLock,proto3" json:"has_verified_lock,omitempty"`
-	// The hashes of the keys whose deletion is counted and may not have applied. A successor does not count those again.
+	// The hashes of the keys and versions whose deletion is counted and may not have applied. A successor does not count those again.
 	UnacknowledgedKeyHashes []uint64 `protobuf:"fixed64,86,rep,packed,name=unacknowledged_key_hashes,json=unacknowledgedKeyHashes,proto3" json:"unacknowledged_key_hashes,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
