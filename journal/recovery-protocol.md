@@ -64,6 +64,7 @@ A change needs a majority of the former set, which half of an even cluster never
 - One simulated seed in about 1,000 replaced a node of three, and 3 s later, after the repair, a second one. The membership still named the first, so one member of three ran, and every lease ended for good.
   The first guess was the rule that confirms a change. That rule is right: the two former disks may return, and could then recover as a majority of the former set beside the running nodes.
   The fault was the order. A set is now also short of redundancy if its running members do not survive one more failure, so it changes before the repair. That delays the repair by about 2 s.
+- Another seed lost most members, and no quorum. The command ran while the last leases lasted, saw every partition serve, and changed nothing. It now also asks whether the nodes that answer can renew a lease.
 - The simulation finds a recovery without its guard in 14 of 32 seeds. It found a node that forgets its stored plan in 0 of 32, and in 2 of 12 with more crashes during the protocol.
   It **never found** a coordinator that commits 1 s after a failed store (0 of 68 runs), so that planted bug was removed.
 - The planner of moves panicked on a partition that the controller had just dropped.

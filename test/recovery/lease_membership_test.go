@@ -198,3 +198,20 @@ func TestFailureDirectlyAfterARepairEndsNoLease(t *testing.T) {
 		})
 	}
 }
+
+// The partitions serve until the leases end, which nothing but a recovery prevents.
+func TestRecoveryIsNotRefusedWhileEveryPartitionServesOnItsLastLease(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		keptIDs := c.fetchStatus().SystemPartition.Replicas[:3]
+		c.moveReplicasTo(keptIDs)
+		c.stopNodes(slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, func(nodeID uint64) bool { return slices.Contains(keptIDs, nodeID) })...)
+		status := c.GetStatusAfter(4 * time.Second)
+		require.True(c, status.UnavailablePartitionCount == 0 && status.SystemPartition.IsAvailable)
+		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+		require.ErrorContains(c, err, "--new-cluster-id")
+		result, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+		require.NoError(c, err)
+		c.connectClients(result.ClusterID)
+		c.requireServingAfterLeases()
+	})
+}

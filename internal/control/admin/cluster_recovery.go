@@ -80,7 +80,8 @@ func (r *recoveryCommand) fetchPreview() error {
 			r.addresses = append(r.addresses, record.Address)
 		}
 	}
-	if countWaitingPartitions(status) == 0 {
+	// Partitions that serve on their last lease are about to stop.
+	if countWaitingPartitions(status) == 0 && s.table.FindLeaseMembership().CanRenew(func(nodeID uint64) bool { return s.answers[nodeID] != nil }) {
 		r.preview = &pb.RecoveryPreview{CanPresentNodesServe: true}
 		for _, node := range status.Nodes {
 			if node.State == StateDown {
