@@ -69,7 +69,27 @@ Three servers had links of 200 Mbit/s, and a program between two TUN devices add
 - Bytes that TCP still holds say nothing about the link, so their proofs do not count towards the rate. But the failed checks before such a proof did count, and the rate fell to its minimum. The model had no such clients; it has now.
 - A gateway's socket accepted whole pages, which left at once when a client resumed. It now holds 64 KiB of unsent bytes.
 
+## On a quiet machine
+
+Three one-core nodes with 40 unpaced jobs and 128 writing clients, on 32 EPYC vCPUs. The versions of each pair alternated; the second pair is a later build.
+
+| Version | Thousand records/s a node | Thousand records per CPU-second | Worst node's write p99, ms | Get p50, ms |
+| --- | --- | --- | --- | --- |
+| The controller | 321; 333; 336 | 526; 589; 606 | 14.1; 11.5; 12.7 | 1.6 |
+| The window | 399; 394; 397 | 622; 582; 597 | 11.5; 11.1; 11.4 | 2.2 |
+| The window | 403 to 408 | 654; 677; 712 | 11.2; 10.9; 10.8 | 1.9 |
+| **Steps spaced at 90% of the rate** (kept, at 92%) | 375 to 383 | 650; 691; 715 | 11.1; 10.4; 10.4 | 1.2 |
+
+A full window is a standing queue of 1 ms, which a get crosses three times. So after a sample that confirms the rate, steps leave just below it for 140 ms. I expected that to take 2 ms off the write p99, and it took 0.4:
+in these runs, about half a percent of the writes missed a [cycle](write-cycle.md) or met a slow sync, whatever the link did. `dense` at 5,000 writes/s had 25.3, 13.8 and 13.1 ms with the full window,
+16.5, 14.9 and 13.0 at 80%, and 11.1, 19.3 and 11.0 with links of 10 Gbit/s.
+
+Spacing exposed two traps of rounding in the model. A window of one and a half packets let a small step of repair displace a packet, and the rate stayed at 63%; it now holds at least two. A flow to a node at 0.4 to 1 ms stayed at 26%,
+because its proofs came at the second check, and its window covered less than two. Its rate also never grew beside pages, because a step that its window had only shortened did not count as a limit. Eight senders now queue 2.4 to 3.2 ms.
+
+With BBR, a tenth to a third of the checks found bytes that TCP's own pacing still held, which caused 20 to 100 pings a second at a night's rate. Another congestion control for bulk sockets was not tried.
+
 ## Known limits
 
-In the model, the window keeps less of the link than the controller did in three cases, although those tests delayed only pings then. A sender that pauses on a noisy host gets 63 to 70%, and a queue whose delay fluctuates threefold 60%.
+In the model, the window keeps less of the link than the controller did in three cases, although those tests delayed only pings then. A sender that pauses on a noisy host gets about 70%, and a queue whose delay fluctuates threefold 60%.
 A sender far below the link loses half of its rate under a delay of 5 ms in every second 50 ms. A flow to a node gets 3% if each acknowledgement has an independent exponential delay with a mean of 3 ms.

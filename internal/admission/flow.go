@@ -98,12 +98,14 @@ func (f *Flow) getAcknowledgedSize(now time.Time) int64 {
 	return f.acknowledgedSize
 }
 
-// getAdmissibleSize returns the bytes that the recipient's link can take now.
-func (f *Flow) getAdmissibleSize(now time.Time) int {
+// limitStepSize returns the part of size bytes that the recipient's link can take now.
+func (f *Flow) limitStepSize(now time.Time, size int) int {
 	if f.window == nil {
-		return MaxSendStepSize
+		return size
 	}
-	return f.window.checkAdmissibleSize(now, f, &f.link.window)
+	admissibleSize := f.window.checkAdmissibleSize(now, f, &f.link.window)
+	f.window.isLimiting = f.window.isLimiting || admissibleSize < size
+	return min(size, admissibleSize)
 }
 
 type flowWriter struct {

@@ -15,6 +15,8 @@ import (
 
 const (
 	gigabitCapacity = 120e6
+	// minQuietUtilization allows for the time in which steps are spaced below the rate.
+	minQuietUtilization = 0.82
 	// maxQuietDelay bounds the p99 of the queue, and maxNoisyDelay does so on a link whose round trips vary for other reasons.
 	maxQuietDelay = 2500 * time.Microsecond
 	maxNoisyDelay = 10 * time.Millisecond
@@ -36,7 +38,7 @@ func TestWindowFillsTheLinkFromTheFirstSecondWithoutALongQueue(t *testing.T) {
 			utilization, delayP99 := node.measure(time.Second)
 			assert.Greater(t, utilization, 0.8)
 			assert.Less(t, delayP99, maxQuietDelay)
-			node.requireSteadyState(0.9, maxQuietDelay)
+			node.requireSteadyState(minQuietUtilization, maxQuietDelay)
 		})
 	}
 }
@@ -47,7 +49,7 @@ func TestWindowFollowsChangesOfCapacity(t *testing.T) {
 		for _, capacity := range []float64{500e6, 12e6, 500e6} {
 			node.setCapacity(capacity)
 			time.Sleep(2 * time.Second)
-			node.requireSteadyState(0.9, maxQuietDelay)
+			node.requireSteadyState(minQuietUtilization, maxQuietDelay)
 		}
 	})
 }
@@ -57,6 +59,15 @@ func TestWindowShrinksOnASlowLink(t *testing.T) {
 		node.startPages(modelPath{})
 		time.Sleep(2 * time.Second)
 		node.requireSteadyState(0.8, maxNoisyDelay)
+	})
+}
+
+func TestSpacedStepsRarelyQueueBehindAShaper(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		node.burstDuration = 1100 * time.Microsecond
+		node.startPages(modelPath{})
+		node.measure(5 * time.Second)
+		node.update(func() { assert.Less(t, node.delays[len(node.delays)/2], 100*time.Microsecond, "the median delay") })
 	})
 }
 
@@ -83,10 +94,11 @@ func newPeriodicNoise(delay time.Duration, delayedMs, periodMs int64) noiseFunc 
 
 // newClusteredNoise returns the delays of a contended host.
 func newClusteredNoise() noiseFunc {
-	meanDelay, changeTime := 1e6, time.Time{}
+	// The periods have a source of their own, so that they do not depend on the order of goroutines.
+	meanDelay, changeTime, periods := 1e6, time.Time{}, rand.New(rand.NewPCG(*linkSeed, 4))
 	return func(random *rand.Rand, _ int) time.Duration {
 		if time.Now().After(changeTime) {
-			meanDelay, changeTime = []float64{0.5e6, 1e6, 2e6, 8e6}[random.IntN(4)], time.Now().Add(time.Duration(random.ExpFloat64()*125e6))
+			meanDelay, changeTime = []float64{0.5e6, 1e6, 2e6, 8e6}[periods.IntN(4)], time.Now().Add(time.Duration(periods.ExpFloat64()*125e6))
 		}
 		return time.Duration(random.ExpFloat64() * meanDelay)
 	}
@@ -123,14 +135,14 @@ func runWithEachNoise(t *testing.T, capacity float64, test func(*testing.T, *mod
 	}
 }
 
-// requireSteadyStateUnderNoise expects less under clustered noise, whose share of the time with long delays depends on the seed.
+// requireSteadyStateUnderNoise allows a longer queue under clustered noise, whose delays reach tens of milliseconds.
 func (n *modelNode) requireSteadyStateUnderNoise() {
 	n.t.Helper()
-	minUtilization := 0.8
+	maxDelay := maxNoisyDelay
 	if strings.HasSuffix(n.t.Name(), "clustered") {
-		minUtilization = 0.65
+		maxDelay = 15 * time.Millisecond
 	}
-	n.requireSteadyState(minUtilization, maxNoisyDelay)
+	n.requireSteadyState(0.75, maxDelay)
 }
 
 func TestDelaysWithoutAQueueLeaveMostOfTheLink(t *testing.T) {
@@ -196,7 +208,7 @@ func TestNoiseThatStartsAndEndsCostsLittle(t *testing.T) {
 		utilization, _ := node.measure(3 * time.Second)
 		assert.Greater(t, utilization, 0.55)
 		node.update(func() { node.getNoise = getNoNoise })
-		node.requireSteadyState(0.9, 4*time.Millisecond)
+		node.requireSteadyState(minQuietUtilization, 4*time.Millisecond)
 	})
 }
 
@@ -268,7 +280,7 @@ func TestStalledClientDoesNotSlowANodeWithoutPeers(t *testing.T) {
 		node.scheduler.SetPinger(func() (isSent, hasPeer bool) { return false, false })
 		node.startPages(modelPath{isStalled: true})
 		node.startSender(ClassPage, modelPath{congestionWindow: 1 << 20}, nil)
-		node.requireSteadyState(0.9, maxNoisyDelay)
+		node.requireSteadyState(0.8, maxNoisyDelay)
 	})
 }
 
@@ -290,8 +302,8 @@ func TestRepairGetsHalfOfTheLinkBesideManyPages(t *testing.T) {
 			node.startPages(modelPath{})
 		}
 		repair := node.startSender(ClassRepair, modelPath{isToNode: true}, nil)
-		node.requireSteadyState(0.8, 2*maxQuietDelay)
-		assert.InDelta(t, 0.45, float64(repair.getDeliveredSize())/10/gigabitCapacity, 0.15)
+		node.requireSteadyState(0.7, 2*maxQuietDelay)
+		assert.InDelta(t, 0.45, float64(repair.getDeliveredSize())/10/gigabitCapacity, 0.1)
 	})
 }
 
@@ -383,8 +395,8 @@ func TestSlowClientsDoNotHoldTheWindowAgainstAnother(t *testing.T) {
 						node.startSender(ClassPage, getPath(node), nil)
 					}
 				})
-				node.requireSteadyState(0.85, 2*maxQuietDelay)
-				assert.Greater(t, float64(healthy.getDeliveredSize()), 0.65*10*gigabitCapacity)
+				node.requireSteadyState(0.75, 2*maxQuietDelay)
+				assert.Greater(t, float64(healthy.getDeliveredSize()), 0.55*10*gigabitCapacity)
 			})
 		})
 	}
@@ -401,18 +413,30 @@ func TestSeveralSendersKeepTheQueueOfOneRecipientShort(t *testing.T) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			// The minimum shares of many senders add up.
-			path.inboundLink.requireSteadyState(0.7, maxQuietDelay*time.Duration(1+senderCount/4))
+			path.inboundLink.requireSteadyState(0.6, maxQuietDelay+time.Duration(senderCount)*500*time.Microsecond)
 		})
 	}
 }
 
 func TestFlowToADistantNodeFillsTheLink(t *testing.T) {
-	for _, roundTripTime := range []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Millisecond, 30 * time.Millisecond} {
+	for _, roundTripTime := range []time.Duration{300, 500, 700, 850, 1000, 1300, 2000, 5000, 30_000} {
+		roundTripTime *= time.Microsecond
 		runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
 			path := modelPath{extraRoundTripTime: roundTripTime, inboundLink: node.addLink(gigabitCapacity), isToNode: true}
 			node.startSender(ClassRepair, path, nil)
 			time.Sleep(100 * roundTripTime)
-			node.requireSteadyState(0.6, maxQuietDelay+roundTripTime/2)
+			node.requireSteadyState(0.55, maxQuietDelay+roundTripTime/2)
+		})
+	}
+}
+
+func TestClientsAndPeersInOtherZonesFillTheLink(t *testing.T) {
+	for _, roundTripTime := range []time.Duration{300, 500, 700, 850, 1000, 1300, 2000} {
+		roundTripTime *= time.Microsecond
+		runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+			node.peerRoundTripTime += roundTripTime
+			node.startPages(modelPath{extraRoundTripTime: roundTripTime})
+			node.requireSteadyState(0.7, maxQuietDelay+roundTripTime)
 		})
 	}
 }

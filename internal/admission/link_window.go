@@ -126,7 +126,7 @@ func (w *linkWindow) checkIfDue(now time.Time) (isLate bool) {
 		w.addDelaySample(now, sample)
 	}
 	w.hasSlowRecipient = w.hasSlowRecipient || wasAwaited
-	w.advanceDrain(now, wasLimiting || wasAwaited)
+	w.advanceDrain(now, (wasLimiting && w.spacedTime == 0) || wasAwaited)
 	return w.provenOffset == previousOffset
 }
 

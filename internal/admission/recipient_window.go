@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// minRecipientShare of the link's rate is the least for which a flow to a node gets a window, however late its acknowledgements are.
-	minRecipientShare = 1.0 / 4
+	minRecipientShare = 1.0 / 8
 	// recipientDrainTimeout exceeds the round trip between any two nodes.
 	recipientDrainTimeout = 500 * time.Millisecond
 )
@@ -30,18 +30,30 @@ func (w *recipientWindow) addStep(now time.Time, flow *Flow, size int) {
 	}
 }
 
+func (w *recipientWindow) check(now time.Time) {
+	checkDelay := now.Sub(w.checkTime)
+	sample, isSampled := w.recordCheck(now, w.findAcknowledgedOffset(now), w.isLimiting && !w.isRefilling())
+	// One low sample would last, so the proof counts as one of the last interval, however late the check was.
+	if sample += max(checkDelay-minCheckInterval, 0); sample < minCheckInterval/4 {
+		sample = 0 // The timer was late.
+	} else {
+		sample = max(sample, minCheckInterval)
+	}
+	if isSampled && (sample < w.minDelaySample || !w.hasDelaySample) {
+		w.minDelaySample, w.hasDelaySample = sample, true
+	}
+}
+
 // checkAdmissibleSize collects the proofs, and returns the bytes that flow may send now.
 func (w *recipientWindow) checkAdmissibleSize(now time.Time, flow *Flow, link *linkWindow) int {
 	if w.isCheckDue(now) {
-		sample, isSampled := w.recordCheck(now, w.findAcknowledgedOffset(now), w.isLimiting && !w.isRefilling())
-		if isSampled && (sample < w.minDelaySample || !w.hasDelaySample) {
-			w.minDelaySample, w.hasDelaySample = sample, true
-		}
+		w.check(now)
 	}
 	w.baseDelay = max(w.minDelaySample, link.baseDelay)
-	w.rate, w.upstreamDelay = max(w.rate, minRecipientShare*link.rate), 0
+	// The window must outlast two checks, because a small step may have given the least sample.
+	w.rate, w.extraDelay = max(w.rate, minRecipientShare*link.rate), minCheckInterval/2
 	if link.isSharedWithOthers(now, flow) {
-		w.upstreamDelay = queueDuration
+		w.extraDelay = queueDuration
 	}
 	size := w.getAdmissibleSize(now)
 	isDraining := (w.minDelaySample > 0 || !w.hasDelaySample) && now.After(w.nextDrainTime) && !w.isEmpty()

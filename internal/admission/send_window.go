@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -24,6 +25,14 @@ const (
 	minRateSampleTime = 20 * time.Millisecond
 	rateDecayWeight   = 1.0 / 4
 
+	// A full window keeps a queue. So after a sample within stableRateTolerance of the rate, the steps of the next
+	// spacedDuration leave at spacedRateShare of it, and the queue empties between them.
+	stableRateTolerance = 0.12
+	spacedDuration      = 7 * minRateSampleTime
+	spacedRateShare     = 0.92
+	// maxSpacingCredit makes up for a timer that is late.
+	maxSpacingCredit = 300 * time.Microsecond
+
 	// The base delay is measured after a drain, which admits nothing until all steps are proven. Drains are minDrainInterval and
 	// drainIntervalFactor base delays apart, which bounds the link's idle time.
 	minDrainInterval    = 25 * time.Millisecond
@@ -46,12 +55,15 @@ type sendWindow struct {
 	rate float64
 	// baseDelay is the time until a proof without any queue of this window's own.
 	baseDelay time.Duration
-	// upstreamDelay is the time that steps spend in the queue of another window first.
-	upstreamDelay time.Duration
+	// extraDelay is a further time until a proof, such as that in the queue of another window.
+	extraDelay time.Duration
 
 	checkTime, admitTime time.Time
 	// spacedUntil spreads a window that is longer than queueDuration over the base delay.
 	spacedUntil time.Time
+	// spacedTime is the waiting time for which steps will still leave below the rate.
+	spacedTime    time.Duration
+	allowsSpacing bool
 	// isLimiting is set if a sender has waited since checkTime. Only such periods measure the link.
 	isLimiting bool
 	// isAwaited is set if a sender has waited for another window since checkTime. Such periods measure only the base delay.
@@ -83,7 +95,7 @@ func (w *sendWindow) getSendTime(size int) time.Duration {
 
 // getSizeUnit returns the unit of steps. It is a packet where two fit in the window, because a short one costs as much CPU as a full one.
 func (w *sendWindow) getSizeUnit() int {
-	if w.getBurstSize() < 3*packetSize/2 {
+	if w.rate*queueDuration.Seconds() < 3*packetSize/2 {
 		return minStepSize
 	}
 	return packetSize
@@ -91,15 +103,18 @@ func (w *sendWindow) getSizeUnit() int {
 
 // getBurstSize returns the most bytes that may be sent at once.
 func (w *sendWindow) getBurstSize() int {
-	return max(int(w.rate*queueDuration.Seconds()), 2*minStepSize)
+	return max(int(w.rate*queueDuration.Seconds()), 2*w.getSizeUnit())
 }
 
 func (w *sendWindow) getLimit() int {
-	return w.getBurstSize() + int(w.rate*(roundTripGain*w.baseDelay.Seconds()+w.upstreamDelay.Seconds()))
+	return w.getBurstSize() + int(w.rate*(roundTripGain*w.baseDelay.Seconds()+w.extraDelay.Seconds()))
 }
 
 // getSpacingRate returns the rate at which a whole window leaves in one base delay, in bytes per second.
 func (w *sendWindow) getSpacingRate() float64 {
+	if w.spacedTime > 0 {
+		return spacedRateShare * w.rate
+	}
 	return float64(w.getLimit()) / max(w.baseDelay, minCheckInterval/2).Seconds()
 }
 
@@ -138,7 +153,7 @@ func (w *sendWindow) addStep(now time.Time, flow *Flow, size int, measuresBaseDe
 	}
 	w.steps, w.endOffset, w.admitTime = append(w.steps, step), step.getEndOffset(), now
 	spacing := time.Duration(float64(size) / w.getSpacingRate() * float64(time.Second))
-	w.spacedUntil = now.Add(max(w.spacedUntil.Sub(now), 0) + spacing)
+	w.spacedUntil = now.Add(max(w.spacedUntil.Sub(now), -min(w.spacedTime, maxSpacingCredit)) + spacing)
 }
 
 // getCheckInterval grows with a step's time on a slow link, and with the time for which nothing was admitted.
@@ -148,7 +163,12 @@ func (w *sendWindow) getCheckInterval() time.Duration {
 	return min(interval, minShareInterval)
 }
 
-func (w *sendWindow) getNextCheckTime() time.Time { return w.checkTime.Add(w.getCheckInterval()) }
+func (w *sendWindow) getNextCheckTime() time.Time {
+	if checkTime := w.checkTime.Add(w.getCheckInterval()); w.spacedTime <= 0 || checkTime.After(w.spacedUntil) {
+		return checkTime
+	}
+	return w.spacedUntil
+}
 
 // isCheckDue reports whether a sender without room should look for proofs. It allows an early check, so that one wakeup serves several windows.
 func (w *sendWindow) isCheckDue(now time.Time) bool {
@@ -195,6 +215,8 @@ func (w *sendWindow) recordCheck(now time.Time, provenOffset int64, measuresRate
 	w.steps = slices.DeleteFunc(w.steps, func(step sentStep) bool { return step.getEndOffset() <= provenOffset })
 	w.provenOffset = provenOffset
 	switch {
+	case w.spacedTime > 0 && w.isLimiting:
+		w.spacedTime = max(w.spacedTime-elapsed, 0)
 	case !measuresRate:
 		w.unprovenTime = 0
 	case provenSize == 0:
@@ -217,6 +239,9 @@ func (w *sendWindow) recordDelivery(size int64, duration time.Duration) {
 		return
 	}
 	sample := float64(w.sampleSize) / w.sampleTime.Seconds()
+	if w.allowsSpacing && w.baseDelay == 0 && math.Abs(sample-w.rate) < stableRateTolerance*w.rate {
+		w.spacedTime = spacedDuration
+	}
 	w.rate = max(sample, w.rate+(sample-w.rate)*rateDecayWeight, minRate)
 	w.sampleSize, w.sampleTime = 0, 0
 }
