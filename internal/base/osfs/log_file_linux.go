@@ -23,7 +23,12 @@ const (
 	maxDirectSize = 256 << 10
 	// maxRingPause is the longest time since the start of the previous write after which the ring is used. A submission
 	// updates the file's timestamp, and would hold its processor while that waits for the journal of a stalled disk.
-	maxRingPause       = 50 * time.Millisecond
+	maxRingPause = 50 * time.Millisecond
+	// A write of over maxFrequentRingSize that starts within minRingGap of the previous one's end is a sign of a saturated node. The
+	// kernel thread that finishes a write of the ring would wait for its core, whereas a SyncThread preempts.
+	minRingGap          = time.Millisecond
+	maxFrequentRingSize = 8 << 10
+	// directWriteTimeout bounds waitForDirectWrites.
 	directWriteTimeout = time.Minute
 )
 
@@ -103,10 +108,11 @@ func (f *logFile) closeDirect() {
 // directWriter writes whole blocks of the newest log file past the page cache.
 type directWriter struct {
 	// isBusy guards the other fields.
-	isBusy    atomic.Bool
-	file      *logFile
-	buffer    []byte
-	startTime time.Time
+	isBusy atomic.Bool
+	file   *logFile
+	buffer []byte
+	// startTime and endTime are those of the previous write.
+	startTime, endTime time.Time
 }
 
 // tryWrite is WriteAtAndSync. Unless isDone, the caller repeats the write through the page cache.
@@ -133,9 +139,9 @@ func (w *directWriter) tryWrite(f *logFile, data []byte, offset int64) (isDone b
 		w.buffer = buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directAlignment:]
 	}
 	data = w.buffer[:copy(w.buffer, data)]
-	previousTime := w.startTime
-	w.startTime = time.Now()
-	if w.startTime.Sub(previousTime) < maxRingPause {
+	now := time.Now()
+	defer func() { w.startTime, w.endTime = now, time.Now() }()
+	if now.Sub(w.startTime) < maxRingPause && (now.Sub(w.endTime) >= minRingGap || len(data) <= maxFrequentRingSize) {
 		isDone, err = blockingio.TryWriteDirect(direct.Fd(), data, offset)
 	}
 	if !isDone {
