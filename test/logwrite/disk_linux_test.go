@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -56,6 +57,7 @@ func mountDisk(t *testing.T, features, mountOptions string) *disk {
 	if err != nil {
 		prerequisite.Skipf(t, "cannot mount FUSE: %v", err)
 	}
+	closeFUSEOnExec(t)
 	// The kernel releases the loop device some time after the file system.
 	t.Cleanup(func() { testcluster.WaitUntil(t, "FUSE is unmounted", func() bool { return server.Unmount() == nil }) })
 	if err := runCommand("mount", "-o", "loop,noinit_itable,"+mountOptions, filepath.Join(fusePath, "device"), d.mountPoint); err != nil {
@@ -66,6 +68,20 @@ func mountDisk(t *testing.T, features, mountOptions string) *disk {
 		require.NoError(t, runCommand("umount", "--lazy", d.mountPoint))
 	})
 	return d
+}
+
+// closeFUSEOnExec keeps the library's descriptors from child processes. A child that waits for the disk would otherwise
+// keep it from failing after the test was killed, and every later use of a loop device on the machine would hang.
+func closeFUSEOnExec(t *testing.T) {
+	entries, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if target, _ := os.Readlink(filepath.Join("/proc/self/fd", entry.Name())); target == "/dev/fuse" {
+			fd, err := strconv.Atoi(entry.Name())
+			require.NoError(t, err)
+			syscall.CloseOnExec(fd)
+		}
+	}
 }
 
 func runCommand(name string, arguments ...string) error {
