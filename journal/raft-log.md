@@ -22,7 +22,7 @@ One core, ext4 without a journal on a virtio disk with a write-back cache, 1,100
 
 We expected direct I/O to win clearly, and it did not: its best form is within the noise of a buffered overwrite. Either
 way the device gets two requests, a write and a cache flush, and those are the cost. Direct I/O would also need aligned
-reads and a path around `vfs.FS`, which fault injection could not reach, so the log uses buffered writes.
+reads and a path around `vfs.FS`, which fault injection could not reach, so the log used buffered writes, until [direct-log.md](direct-log.md).
 
 Only growing the file is clearly worse, because it adds a metadata write. `fallocate` is close here, but the first write to each
 block still changes the extent tree, which a file system with a journal must commit (not measured). Zero-filling avoids that
