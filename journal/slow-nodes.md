@@ -15,6 +15,9 @@ A third of the writes for half a second is 0.6% of 30 s, so the p99 is that of t
 
 **The first version flapped when all disks slowed to 12, 8 and 7 ms.** Peers announced only syncs of 10 ms at once, so the first node compared itself with reports that were up to 0.9 s old. A node now also announces a latency that has doubled to over 3.3 ms.
 
+**It also named equal disks as slow,** in 2 of 177 simulation seeds whose syncs take 0 to 30 ms at random. An idle peer reports its last sync for 10 s, and that can be a quick one. The comparison now takes each peer's peak of the last 30 to 60 s.
+So for that long after a stall of most disks, one slow disk is found only from 25 ms, and after 4 s.
+
 ## A slow network
 
 The periodic dial-back already exchanges 9,000 bytes, and now reports how long that took. A slow exchange does not say whose link is slow, or that the node is not simply distant.

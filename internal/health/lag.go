@@ -15,6 +15,8 @@ const (
 	// rise of their own latency after two, so a shared slowdown makes none an outlier.
 	laggingSampleCount = 4
 	minNoticeInterval  = time.Second
+	// peakDuration covers three probes of an idle disk.
+	peakDuration = 30 * time.Second
 	// lagDuration is how long a node lags afterwards. A lasting fault makes it slow meanwhile.
 	lagDuration = 10 * time.Second
 )
@@ -55,10 +57,11 @@ func (d *lagDetector) takeNotice(now time.Time, previous, report *pb.HealthRepor
 }
 
 // computeMinOutlierLatency returns the sync latency from which this node's disk is much slower than most. Without peers, none is.
+// It takes each peer's peak, because the mean of a lightly loaded peer can be that of one quick sync.
 func (t *Tracker) computeMinOutlierLatency() time.Duration {
 	latencies := make([]time.Duration, 0, len(t.peers))
 	for _, peer := range t.peers {
-		latencies = append(latencies, getSyncLatency(peer.report))
+		latencies = append(latencies, peer.syncPeaks.getPeak())
 	}
 	if len(latencies) == 0 {
 		return math.MaxInt64
@@ -66,3 +69,18 @@ func (t *Tracker) computeMinOutlierLatency() time.Duration {
 	slices.Sort(latencies)
 	return max(outlierFactor*latencies[len(latencies)/2], busySyncLatency)
 }
+
+// peakWindow holds the longest latency of the last one to two peakDuration.
+type peakWindow struct {
+	previous, current time.Duration
+	startTime         time.Time
+}
+
+func (w *peakWindow) add(now time.Time, latency time.Duration) {
+	if now.Sub(w.startTime) >= peakDuration {
+		w.previous, w.current, w.startTime = w.current, 0, now
+	}
+	w.current = max(w.current, latency)
+}
+
+func (w *peakWindow) getPeak() time.Duration { return max(w.previous, w.current) }

@@ -82,6 +82,7 @@ type peerReport struct {
 	stallDuration time.Duration
 	// recoveryTime is when the peer last ceased to report that it is slow.
 	recoveryTime time.Time
+	syncPeaks    peakWindow
 	// probeRequestTime is when TakeProbeRequest last returned true.
 	probeRequestTime time.Time
 }
@@ -144,6 +145,7 @@ func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthR
 	} else if now.Sub(peer.stallTime) > slowDuration {
 		peer.stallDuration = 0
 	}
+	peer.syncPeaks.add(now, getSyncLatency(report))
 	if isSlow(previous) && !isSlow(report) {
 		peer.recoveryTime = now
 	}

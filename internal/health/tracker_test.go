@@ -156,6 +156,16 @@ func TestOnlyAnOutlierLagsAndHandsOverWithinHalfASecond(t *testing.T) {
 	}
 }
 
+func TestPeersWhoseLastSyncsWereQuickByChanceMakeNoOutlier(t *testing.T) {
+	newSample := func(latency time.Duration) Sample {
+		return Sample{SyncLatency: latency, HasSynced: true, LatestSyncLatency: latency}
+	}
+	usual, quick := newSample(15*time.Millisecond), newSample(time.Millisecond)
+	c := new(testCluster).run(time.Minute, usual, usual, usual).run(peakDuration-time.Second, usual, quick, quick)
+	assert.False(t, c.trackers[0].IsDegraded(1))
+	assert.True(t, c.run(peakDuration+5*time.Second, usual, quick, quick).trackers[0].GetReport().IsDiskSlow)
+}
+
 func TestBacklogMakesANodeBusy(t *testing.T) {
 	for _, sample := range []Sample{{IsThrottled: true}, {HasLateRewrites: true}} {
 		c := new(testCluster).run(time.Second, sample)

@@ -151,3 +151,27 @@ func TestInvalidTimeoutHeaderIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, kvclient.ErrNotFound)
 	})
 }
+
+func TestStallOfEveryDiskRefusesNoCallThatCanWait(t *testing.T) {
+	for _, stallDuration := range []time.Duration{700 * time.Millisecond, 3 * time.Second} {
+		t.Run(stallDuration.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := virtualcluster.StartOfSize(t, 3, 3)
+				l, startTime := &load{t: t, valueSize: 1000, timeout: 30 * time.Second}, time.Now()
+				for index := range 16 {
+					l.clients = append(l.clients, connectGo(c, index))
+				}
+				for _, isStalled := range []bool{false, true, false} {
+					for _, node := range c.Nodes {
+						node.Disk.IsStalled.Store(isStalled)
+					}
+					l.run(1000, stallDuration)
+				}
+				results := l.listResults(startTime, time.Minute)
+				requireAllSucceeded(t, results)
+				t.Logf("the longest put took %v", computePercentile(results, 100))
+				require.Less(t, computePercentile(results, 100), stallDuration+1500*time.Millisecond)
+			})
+		})
+	}
+}
