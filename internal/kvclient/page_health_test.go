@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server/pageserver"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -194,5 +196,27 @@ func TestListingOvertakesThePagesOfJobs(t *testing.T) {
 				assert.Less(t, time.Since(startTime), 2*buildTime)
 			}
 		})
+	})
+}
+
+func TestPageThatHasArrivedIsNotRequestedAgainWhileItIsDecoded(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.sendPage = func(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, _ []byte) error {
+			encoder, body := block.Encoder{Codec: block.CodecNone}, page.NewBody(0)
+			defer body.Release()
+			encoder.Add(position.HashKey([]byte("key")), []byte("key"), nil, 1)
+			encodedBlock, _ := encoder.Finish(body.GetBlockBuffer(0))
+			body.TryAppendBlocks(encodedBlock)
+			body.Seal()
+			encoded, err := body.Encode()
+			header.BodySize = uint32(len(encoded))
+			return errors.Join(err, writePage(conn, request, header, encoded))
+		}
+		c := m.newClient(t)
+		p, err := c.ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{Yield: func() { time.Sleep(3 * time.Second) }})
+		require.NoError(t, err)
+		require.Len(t, p.Records, 1)
+		assert.EqualValues(t, 1, c.Stats().PageRequests)
+		time.Sleep(3 * time.Second) // Any other attempt ends.
 	})
 }
