@@ -31,6 +31,8 @@ Beside 40 HTTP jobs, with all clients on one CPU of a busy machine, alternating;
 | Listings always yield | 24, 383; 11, 56 | 4.2, 19; 2.9, 16 | 7.2, 21; 6.2, 29 |
 | With the foreground share | 6.9, 25; 6.4, 23 | 3.2, 17; 2.8, 16 | 6.5, 19; 6.1, 20 |
 
+On a quiet 32-core machine, with three one-core nodes behind 1 Gbit/s links and 40 unpaced Go jobs, 150 Go listings a second had a p50 of 3.2 ms, and a p99 of 8.4, 8.0 and 7.8 ms in three runs.
+
 ## A job that uses listings
 
 Three nodes shared one CPU. One client kept 200 listings of 200 records in flight, beside a job, and a user who alternated a write and a listing. One run each, on a busy machine:

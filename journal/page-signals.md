@@ -48,3 +48,6 @@ Three real processes on a shared machine, with the leader stopped by SIGSTOP. Ce
 
 - I started the typical latency at the first sample. A slow first leader then became the norm, and kept all 200 pages of an existing test.
 - I derived the long hedge from the typical latency only, and dropped the best replica's. The typical one rises slowly, so saturated nodes of 0.3.0 got needless hedges: 5.1 requests in flight for each job instead of 3.2.
+- I counted the wait for a connection as service time, since handshakes are slow on busy nodes. But they are also slow in a client that lacks CPU, which then got more readers and dialled more.
+  With 40 jobs on one CPU of a busy machine, and cold data, a page took 1.9 to 2.2 requests. It takes 1.7 without that, and took 1.4 and 1.6 before these changes.
+  Most of those hedges follow a slow dial, and each loser closes its connection. That loop remains.

@@ -2,7 +2,6 @@ package kvclient
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,11 +24,9 @@ func (c *Client) findLocal(target wire.Target) LocalPages {
 
 // requestPage fills in header and the body of buffer.
 func (f *pageFetch) requestPage(ctx context.Context, target wire.Target, request *pb.PageRequest, header *pb.PageHeader, buffer *pageBuffer) error {
-	local, startTime := f.client.findLocal(target), time.Now()
-	buffer.connectTime = 0
+	local := f.client.findLocal(target)
 	if local == nil {
 		return f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error {
-			buffer.connectTime = time.Since(startTime)
 			return f.readReply(conn, target.NodeID, request, header, buffer)
 		})
 	}
