@@ -26,14 +26,15 @@ The entries of all groups are interleaved, and the log is written around the pag
 
 The node's health counts the archive as free space, as it does the pins of cuts. It would otherwise be a reason to withhold the repair of the very node that it waits for.
 
-A small partition under many overwrites catches up faster by a snapshot than by gigabytes of log. The log is used regardless: the bound limits that to about a minute.
+A small partition under many overwrites catches up faster by a snapshot than by gigabytes of log. The log is used regardless, since it needs no second copy on the disk, and its bound limits the loss.
 
 ## Result
 
 `BenchmarkDowntime` with 4 million keys, once, with three servers and the load on 4 CPUs of a shared machine:
 
-| Absence at 15,000 replica writes/s | Missed writes | Archive | Snapshots | Caught up after | CPU of the node |
+| Absence | Missed writes | Archive | Snapshots | Caught up after | CPU of the node |
 | --- | --- | --- | --- | --- | --- |
-| 60 s | 900,000 | 293 MB | 0 | 7.7 s | 8.3 s |
+| 60 s at 15,000 replica writes/s | 900,000 | 293 MB | 0 | 7.7 s | 8.3 s |
+| 90 s at 45,000, with 1 million keys on a disk | 4 million | 1.2 GB | 0 | 57 s | 58 s |
 
-A peer with an archive of that size started in 0.2 s.
+A peer with those archives started in 0.2 and 0.3 s. The second row shows the cost for a small store: each key had been overwritten four times, and whole snapshots took 14 s.

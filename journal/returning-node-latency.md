@@ -38,7 +38,7 @@ A throwaway patch printed the attempts of each slow write, with 64 clients on a 
 | The return | The first writes to the node took up to 46 ms, behind the handshakes of all clients | Clients dial a lost node about once a second |
 | The return | A partition's leadership came back as soon as that partition had caught up | The leader refuses the balancer until the node has been in contact for 2 s, and catches up with nothing |
 
-In one run each, the return of the leaderships made about 160 redirected writes take over 10 ms before, and about 30 afterwards. The replay of the node's own log delayed no write that the trace showed, since the node leads nothing meanwhile.
+In one run each, the return of the leaderships made about 180 redirected writes take over 10 ms before, and about 30 afterwards. The replay of the node's own log delayed no write that the trace showed, since the node leads nothing meanwhile.
 
 ## The kernel hides the crash
 
@@ -67,4 +67,4 @@ Huge pages were not adopted, because they have [raised the p99](night-cost.md). 
 | None | 3.0; 2.8; 3.0 | The link |
 
 The disk's limit stays. This disk is far faster than the limit, so the run cannot show what the limit protects: a volume that the provider caps near the link's rate, where a snapshot would queue ahead of every sync.
-Four transfers at a time and the slowing of rows during a backlog did not bind. An [incremental snapshot](incremental-snapshots.md) is bound by the receiver's background worker.
+Four transfers at a time and the slowing of rows during a backlog were not reached. An [incremental snapshot](incremental-snapshots.md) is bound by the receiver's background worker.
