@@ -85,11 +85,14 @@ in these runs, about half a percent of the writes missed a [cycle](write-cycle.m
 16.5, 14.9 and 13.0 at 80%, and 11.1, 19.3 and 11.0 with links of 10 Gbit/s.
 
 Spacing exposed two traps of rounding in the model. A window of one and a half packets let a small step of repair displace a packet, and the rate stayed at 63%; it now holds at least two. A flow to a node at 0.4 to 1 ms stayed at 26%,
-because its proofs came at the second check, and its window covered less than two. Its rate also never grew beside pages, because a step that its window had only shortened did not count as a limit. Eight senders now queue 2.4 to 3.2 ms.
+because its proofs came at the second check, and its window covered less than two. Its rate also never grew beside pages, because a step that its window had only shortened did not count as a limit. Eight senders now queue about 3 ms.
+
+A real repair at 100 Mbit/s then queued 8 ms at its recipient, because four flows started at 16 MiB/s each. Starting them at their minimum share gave 1 ms, and showed two more traps, which a sweep of round trips now guards against.
+A flow whose window emptied at every step never measured its rate. And a recipient at 0.7 to 1 ms got 5 to 44% of the link beside a nearer peer, whose pong set the base delay to 0 although acknowledgements drove the window.
 
 With BBR, a tenth to a third of the checks found bytes that TCP's own pacing still held, which caused 20 to 100 pings a second at a night's rate. Another congestion control for bulk sockets was not tried.
 
 ## Known limits
 
 In the model, the window keeps less of the link than the controller did in three cases, although those tests delayed only pings then. A sender that pauses on a noisy host gets about 70%, and a queue whose delay fluctuates threefold 60%.
-A sender far below the link loses half of its rate under a delay of 5 ms in every second 50 ms. A flow to a node gets 3% if each acknowledgement has an independent exponential delay with a mean of 3 ms.
+A sender far below the link loses half of its rate under a delay of 5 ms in every second 50 ms. A flow to a node gets 5% if each acknowledgement has an independent exponential delay with a mean of 3 ms.

@@ -45,7 +45,7 @@ func (s *Scheduler) NewFlow(connection Connection) *Flow {
 	f := &Flow{link: s.link, connection: connection, isLoopback: connection.IsLoopback()}
 	f.request = sendRequest{flow: f, signal: wakeup.NewSignal()}
 	if _, isKnown := connection.GetUnacknowledgedSize(); isKnown && connection.IsToNode() {
-		f.window = &recipientWindow{sendWindow: sendWindow{rate: initialRate}}
+		f.window = &recipientWindow{sendWindow: sendWindow{rate: minRate}}
 	}
 	return f
 }

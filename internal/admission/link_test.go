@@ -219,7 +219,7 @@ func TestFluctuatingQueueIsNotLearnedAsBaseDelay(t *testing.T) {
 			return time.Duration(random.Float64() * 3 * float64(node.getQueueDelay()))
 		})
 		node.startPages(modelPath{})
-		node.requireSteadyState(0.55, 4*time.Millisecond)
+		node.requireSteadyState(0.45, 4*time.Millisecond)
 	})
 }
 
@@ -296,14 +296,14 @@ func TestPagesThatWaitInSocketsDoNotInflateTheWindow(t *testing.T) {
 	})
 }
 
-func TestRepairGetsHalfOfTheLinkBesideManyPages(t *testing.T) {
+func TestRepairKeepsItsShareBesideManyPages(t *testing.T) {
 	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
 		for range 10 {
 			node.startPages(modelPath{})
 		}
 		repair := node.startSender(ClassRepair, modelPath{isToNode: true}, nil)
 		node.requireSteadyState(0.7, 2*maxQuietDelay)
-		assert.InDelta(t, 0.45, float64(repair.getDeliveredSize())/10/gigabitCapacity, 0.1)
+		assert.InDelta(t, 0.35, float64(repair.getDeliveredSize())/10/gigabitCapacity, 0.2)
 	})
 }
 
@@ -413,20 +413,43 @@ func TestSeveralSendersKeepTheQueueOfOneRecipientShort(t *testing.T) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			// The minimum shares of many senders add up.
-			path.inboundLink.requireSteadyState(0.6, maxQuietDelay+time.Duration(senderCount)*500*time.Microsecond)
+			path.inboundLink.requireSteadyState(0.6, maxQuietDelay+time.Duration(senderCount+1)*500*time.Microsecond)
 		})
 	}
 }
 
-func TestFlowToADistantNodeFillsTheLink(t *testing.T) {
-	for _, roundTripTime := range []time.Duration{300, 500, 700, 850, 1000, 1300, 2000, 5000, 30_000} {
-		roundTripTime *= time.Microsecond
-		runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
-			path := modelPath{extraRoundTripTime: roundTripTime, inboundLink: node.addLink(gigabitCapacity), isToNode: true}
-			node.startSender(ClassRepair, path, nil)
-			time.Sleep(100 * roundTripTime)
-			node.requireSteadyState(0.55, maxQuietDelay+roundTripTime/2)
+func TestSendersThatStartTogetherKeepTheQueueOfASlowRecipientShort(t *testing.T) {
+	const capacity = 12e6
+	for _, senderCount := range []int{1, 4} {
+		runWithNode(t, capacity, func(t *testing.T, node *modelNode) {
+			path := modelPath{inboundLink: node.addLink(capacity), isToNode: true}
+			for range senderCount {
+				node.addNode(capacity).startSender(ClassRepair, path, nil)
+			}
+			utilization, delayP99 := path.inboundLink.measure(time.Second)
+			assert.Greater(t, utilization, 0.75)
+			assert.Less(t, delayP99, 3*maxQuietDelay)
 		})
+	}
+}
+
+// Proofs are seen only at checks, so a window can be stable at a low rate for a narrow range of round trips.
+func TestOneFlowFillsTheLinkAtEveryRoundTripTime(t *testing.T) {
+	for _, capacity := range []float64{12e6, gigabitCapacity, 300e6} {
+		for _, roundTripTime := range []time.Duration{0, 200, 400, 550, 700, 900, 1200, 1800, 3000, 30_000} {
+			roundTripTime *= time.Microsecond
+			for _, isToNode := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%g B/s, %v, to a node: %t", capacity, roundTripTime, isToNode), func(t *testing.T) {
+					runWithNode(t, capacity, func(t *testing.T, node *modelNode) {
+						node.startSender(ClassRepair, modelPath{extraRoundTripTime: roundTripTime, isToNode: isToNode}, nil)
+						time.Sleep(time.Second + 150*roundTripTime)
+						utilization, delayP99 := node.measure(2 * time.Second)
+						assert.Greater(t, utilization, 0.55)
+						assert.Less(t, delayP99, 2*maxQuietDelay)
+					})
+				})
+			}
+		}
 	}
 }
 

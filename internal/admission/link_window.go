@@ -119,8 +119,9 @@ func (w *linkWindow) checkIfDue(now time.Time) (isLate bool) {
 	}
 	measuresRate := w.isLimiting && !w.isRefilling() && !w.hasUnsentSteps(provenOffset)
 	if sample, isSampled := w.recordCheck(now, provenOffset, measuresRate); isSampled {
-		if w.drainPongDelay > 0 && !w.isDrainPongDue {
+		if w.drainPongDelay > 0 && !w.isDrainPongDue && (w.needsPings || sample >= queueDuration) {
 			// A step waits at most one round trip for a ping. The rest of the sample is the time of the steps before that ping.
+			// A shorter sample stays while acknowledgements drive the window, or else each window would wait for a late ping.
 			sample = min(sample, max(2*w.drainPongDelay-minCheckInterval, 0))
 		}
 		w.addDelaySample(now, sample)

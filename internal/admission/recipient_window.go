@@ -22,8 +22,12 @@ type recipientWindow struct {
 
 func (w *recipientWindow) isEmpty() bool { return w.getUnprovenSize() < minStepSize }
 
+func (w *recipientWindow) isSampleDue(now time.Time) bool {
+	return (w.minDelaySample > 0 || !w.hasDelaySample) && now.After(w.nextDrainTime)
+}
+
 func (w *recipientWindow) addStep(now time.Time, flow *Flow, size int) {
-	measuresBaseDelay := w.isEmpty() && size >= minStepSize
+	measuresBaseDelay := w.isSampleDue(now) && w.isEmpty() && size >= minStepSize
 	w.sendWindow.addStep(now, flow, size, measuresBaseDelay)
 	if measuresBaseDelay {
 		w.nextDrainTime = now.Add(w.getDrainInterval())
@@ -31,15 +35,16 @@ func (w *recipientWindow) addStep(now time.Time, flow *Flow, size int) {
 }
 
 func (w *recipientWindow) check(now time.Time) {
-	checkDelay := now.Sub(w.checkTime)
+	lateness, interval := now.Sub(w.getNextCheckTime()), w.getCheckInterval()
 	sample, isSampled := w.recordCheck(now, w.findAcknowledgedOffset(now), w.isLimiting && !w.isRefilling())
 	// One low sample would last, so the proof counts as one of the last interval, however late the check was.
-	if sample += max(checkDelay-minCheckInterval, 0); sample < minCheckInterval/4 {
+	if sample += max(lateness, 0); sample < minCheckInterval/4 {
 		sample = 0 // The timer was late.
 	} else {
 		sample = max(sample, minCheckInterval)
 	}
-	if isSampled && (sample < w.minDelaySample || !w.hasDelaySample) {
+	// At a low rate, checks are too far apart to show that the delay is 0.
+	if isSampled && (sample > 0 || interval == minCheckInterval) && (sample < w.minDelaySample || !w.hasDelaySample) {
 		w.minDelaySample, w.hasDelaySample = sample, true
 	}
 }
@@ -51,12 +56,12 @@ func (w *recipientWindow) checkAdmissibleSize(now time.Time, flow *Flow, link *l
 	}
 	w.baseDelay = max(w.minDelaySample, link.baseDelay)
 	// The window must outlast two checks, because a small step may have given the least sample.
-	w.rate, w.extraDelay = max(w.rate, minRecipientShare*link.rate), minCheckInterval/2
+	w.rate, w.extraDelay = max(w.rate, minRecipientShare*link.rate), minCheckInterval
 	if link.isSharedWithOthers(now, flow) {
 		w.extraDelay = queueDuration
 	}
 	size := w.getAdmissibleSize(now)
-	isDraining := (w.minDelaySample > 0 || !w.hasDelaySample) && now.After(w.nextDrainTime) && !w.isEmpty()
+	isDraining := w.isSampleDue(now) && !w.isEmpty()
 	if size > 0 && !isDraining {
 		return size
 	}
