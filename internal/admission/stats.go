@@ -20,7 +20,7 @@ type Stats struct {
 // GetStats returns the current statistics.
 func (s *Scheduler) GetStats() Stats {
 	s.link.mu.Lock()
-	stats := Stats{LinkRate: s.link.window.rate, SendWindowSize: s.link.window.getLimit(), SendWaitTime: s.link.waitTime}
+	stats := Stats{LinkRate: s.link.window.rate, SendWindowSize: s.link.window.getLimit(), SendWaitTime: s.GetSendWaitTime()}
 	s.link.mu.Unlock()
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
 	_, slotWaiterCount := s.pageSlots.getUsage()

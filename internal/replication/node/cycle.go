@@ -168,6 +168,7 @@ func (l *loop) decideWrites(now time.Time) {
 		Target:               target,
 		HasWaitingBulkWrites: len(l.bulkWrites.waiting) > 0,
 		IsBacklogged:         l.config.Scheduler.GetBacklog() >= admission.BacklogSlowsRepair,
+		SendWaitTime:         l.config.Scheduler.GetSendWaitTime(),
 	})
 	l.environment.AllowsStandby = target > 0
 	l.hedges.setTarget(target)

@@ -24,6 +24,10 @@ const (
 	slowLatencyFactor = 2
 	// historyDuration is how long a write of either kind affects the decisions.
 	historyDuration = 5 * time.Second
+	// The link is busy if bulk data has waited for it for busyLinkShare of about the last linkDecayTime. A reply
+	// then waits in the link's queue, which the leader's latencies do not show.
+	busyLinkShare = 0.5
+	linkDecayTime = time.Second
 )
 
 // These rates are the bytes per second of the bulk writes that one node leads.
@@ -44,6 +48,8 @@ type Load struct {
 	HasWaitingBulkWrites bool
 	// IsBacklogged is true while the store is about to slow all writes.
 	IsBacklogged bool
+	// SendWaitTime is the total time for which bulk data has waited for the link.
+	SendWaitTime time.Duration
 }
 
 // Decision applies to the writes that a node leads.
@@ -66,6 +72,9 @@ type Controller struct {
 	baseLatency time.Duration
 	// writeTime is that of the last small write, and bulkTime when a bulk write last waited.
 	writeTime, bulkTime time.Time
+	// recentSendWaitTime decays over linkDecayTime, and was updated at decisionTime.
+	recentSendWaitTime time.Duration
+	decisionTime       time.Time
 }
 
 // NewController returns a controller that has seen no write.
@@ -78,7 +87,11 @@ func (c *Controller) ObserveWrite(now time.Time, latency, holdTime time.Duration
 	c.baseLatency = min(latency, c.baseLatency+scale(latency, elapsed.Seconds()/historyDuration.Seconds()))
 	c.writeTime = now
 	c.period.observeOverlap(elapsed, latency)
-	c.period.observeLatency(elapsed, latency, holdTime, c.load.Target, c.getSlowLatency(cycleShare))
+	share := cycleShare
+	if c.recentSendWaitTime > scale(linkDecayTime, busyLinkShare) {
+		share = leaderShare
+	}
+	c.period.observeLatency(elapsed, latency, holdTime, c.load.Target, c.getSlowLatency(share))
 
 	stepCount := slowWriteShare
 	if latency > c.getSlowLatency(leaderShare) {
@@ -98,7 +111,9 @@ func (c *Controller) getSlowLatency(targetShare float64) time.Duration {
 
 // ComputeDecision also keeps load for the writes that follow.
 func (c *Controller) ComputeDecision(now time.Time, load Load) Decision {
-	c.load = load
+	decay := max(1-now.Sub(c.decisionTime).Seconds()/linkDecayTime.Seconds(), 0)
+	c.recentSendWaitTime = scale(c.recentSendWaitTime, decay) + load.SendWaitTime - c.load.SendWaitTime
+	c.load, c.decisionTime = load, now
 	if load.HasWaitingBulkWrites {
 		c.bulkTime = now
 	}

@@ -18,6 +18,8 @@ type queueModel struct {
 	// tailShare of the syncs take tailTime more.
 	tailShare float64
 	tailTime  time.Duration
+	// sendWaitShare is the share of the time for which bulk data waits for the link.
+	sendWaitShare float64
 }
 
 type modelResult struct {
@@ -32,9 +34,10 @@ func (m queueModel) run() (result modelResult) {
 	controller, random, now := NewController(), rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
 	var cycleStart, syncStart, syncEnd time.Time
 	var latencies []time.Duration
+	startTime := now
 	for index := range writeCount {
 		now = now.Add(scale(time.Second, random.ExpFloat64()/writeRate))
-		decision := controller.ComputeDecision(now, Load{Target: m.target, HasWaitingBulkWrites: m.bulkCapacity > 0})
+		decision := controller.ComputeDecision(now, Load{Target: m.target, HasWaitingBulkWrites: m.bulkCapacity > 0, SendWaitTime: scale(now.Sub(startTime), m.sendWaitShare)})
 		if syncStart.Before(now) {
 			slowdown := 1.0
 			if m.bulkCapacity > 0 {
@@ -78,6 +81,13 @@ func TestBatchingTakesTheLatencyThatIsLeftUnderTheTarget(t *testing.T) {
 		assert.Less(t, actual.syncsPerWrite, 0.6*undelayed.syncsPerWrite, "%+v", model)
 		assert.Less(t, undelayed.p99, actual.p99, "%+v", model)
 	}
+}
+
+func TestOnlyABusyLinkShortensTheCycle(t *testing.T) {
+	model := queueModel{target: DefaultTarget, meanSyncTime: 500 * time.Microsecond, roundTripTime: 1700 * time.Microsecond, sendWaitShare: 0.3}
+	assert.Greater(t, model.run().p99, scale(DefaultTarget, leaderShare))
+	model.sendWaitShare = 0.8
+	assert.Less(t, model.run().p99, scale(DefaultTarget, leaderShare))
 }
 
 func TestUnreachableTargetCostsNoFurtherSyncs(t *testing.T) {
