@@ -92,6 +92,23 @@ A flow whose window emptied at every step never measured its rate. And a recipie
 
 With BBR, a tenth to a third of the checks found bytes that TCP's own pacing still held, which caused 20 to 100 pings a second at a night's rate. Another congestion control for bulk sockets was not tried.
 
+### What slow writes still wait for
+
+Execution traces of all three servers and the writer, three runs each with spaced steps and a period of 4.9 ms. A write of over 10 ms counts for every event that it overlaps.
+
+| | Unpaced scans | `dense` at 5,000 writes/s |
+| --- | --- | --- |
+| Write p99, ms | 11.3; 10.9; 10.6 | 11.5; 13.2; 12.6 |
+| A sync of over 3 ms; the median takes 0.5 | 43 to 50% | 51 to 64% |
+| The loop runs for over 2.5 ms, which includes time off the core | Rare | 54 to 81% |
+| A collection | | About 25% in two runs |
+| Nothing that was traced | 38 to 48% | |
+
+The p99 of a sync was 3.3 to 3.8 ms, about one tick of the kernel. In a C program, a direct synchronous write beside a spinning thread had the same p99, and 1.3 to 1.5 ms in three of four runs in which that thread called `sched_yield`. A short time slice changed nothing.
+In `dense`, the slow writes came in bursts, beside flushes and compactions.
+
+The clients' p99 beside scans was about 1.5 ms above the leader's. So while bulk data waits for the link for over half of the time, the cycle's period aims at 7 instead of 8 ms. A night's load stays below that share.
+
 ## Known limits
 
 In the model, the window keeps less of the link than the controller did in three cases, although those tests delayed only pings then. A sender that pauses on a noisy host gets about 70%, and a queue whose delay fluctuates threefold 60%.
