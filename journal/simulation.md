@@ -344,3 +344,9 @@ No record was wrong. The simulation reached it only once a following copy verifi
 
 Seeds 5300000 to 5319999 all passed on the code of `02848aa`, in 83,136 CPU-seconds. Two runs before it were stopped for a change: at `e460936` after about 5,500 seeds
 without a failure, and at `80e7293` after the failure above.
+
+## A reboot beside a missed split
+
+Seed 511147 at `89833e32` was the check's fault. A node was rebooting during a split, and received the left side by a snapshot. The check confirmed the reboot, since all existing replicas had passed
+their fences. Another voter then lost its disk before the right side had arrived. That replica inherits the evidence from before the reboot, so it must wait: a restored disk that had acknowledged
+the right side's entries would look the same. The check now confirms a reboot for each partition separately, and the seed passes with `cluster recover`.

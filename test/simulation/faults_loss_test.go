@@ -73,6 +73,7 @@ func (i *injector) wipeDisk(ctx context.Context, m *machine) bool {
 	}
 	i.loseDisk(ctx, m, m.newEmptyDisk())
 	m.hasRebooted.Store(false)
+	m.unconfirmedPartitionIDs.Clear()
 	i.watchRepair(ctx, m)
 	return true
 }

@@ -34,6 +34,9 @@ type machine struct {
 	maySetDataAside atomic.Bool
 	// hasRebooted is true from a reboot until the node has shown that its disk is current: see confirmReboots.
 	hasRebooted atomic.Bool
+	// unconfirmedPartitionIDs holds the partitions that existed when the last reboot was confirmed, and of which
+	// no replica has passed its fence on this machine since. The right side of a missed split is one.
+	unconfirmedPartitionIDs sync.Map
 	// fences belongs to the last process. Unlike process, it may be read without the reservation.
 	fences atomic.Pointer[fenceTracker]
 	// faultEndTime is when the machine's last fault ended.

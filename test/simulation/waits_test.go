@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +53,12 @@ func (t *fenceTracker) listExcludedNodes(partitionID uint64) []uint64 {
 	return t.excludedNodeIDs[partitionID]
 }
 
+func (t *fenceTracker) listPartitionIDs() []uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(t.excludedNodeIDs))
+}
+
 func (t *fenceTracker) hasPassedDurably() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -59,16 +66,29 @@ func (t *fenceTracker) hasPassedDurably() bool {
 }
 
 // confirmReboots forgets each reboot after which all replicas have passed their fences, before any disk
-// is lost. Such a reboot permits no later wait.
+// is lost. Such a reboot permits no later wait, except of a partition whose replica has yet to arrive.
 func (i *injector) confirmReboots() {
 	for _, m := range i.machines {
 		if i.hasUnrepairedLoss.Load() || !m.reservation.TryLock() {
 			continue
 		}
 		if time.Since(m.faultEndTime) >= evidenceSyncTimeout && m.fences.Load().hasPassedDurably() {
-			m.hasRebooted.Store(false)
+			i.confirmReboot(m)
 		}
 		m.reservation.Unlock()
+	}
+}
+
+func (i *injector) confirmReboot(m *machine) {
+	if m.hasRebooted.Swap(false) {
+		for _, other := range i.machines {
+			for _, partitionID := range other.fences.Load().listPartitionIDs() {
+				m.unconfirmedPartitionIDs.Store(partitionID, true)
+			}
+		}
+	}
+	for _, partitionID := range m.fences.Load().listPartitionIDs() {
+		m.unconfirmedPartitionIDs.Delete(partitionID)
 	}
 }
 
@@ -137,7 +157,11 @@ func (s *simulation) mayWaitForNode(status *admin.Status, nodeID uint64) bool {
 			return len(s.listRunningMachines(status, m.fences.Load().listExcludedNodes(partition.ID))) > 0
 		}
 		hasLostWitness := slices.ContainsFunc(s.machines, (*machine).hasUnconfirmedReboot) && slices.ContainsFunc(voters, excludesRunningNode)
-		return !slices.ContainsFunc(voters, (*machine).hasUnconfirmedReboot) && !hasLostWitness
+		isUnconfirmed := func(m *machine) bool {
+			_, lacksEvidence := m.unconfirmedPartitionIDs.Load(partition.ID)
+			return lacksEvidence || m.hasUnconfirmedReboot()
+		}
+		return !slices.ContainsFunc(voters, isUnconfirmed) && !hasLostWitness
 	}
 	return len(waiting) > 0 && !slices.ContainsFunc(waiting, mustServe)
 }
