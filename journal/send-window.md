@@ -24,8 +24,8 @@ All figures in this section are of prototypes on `eebdd1a`, with three one-core 
 
 With that window, repair went from 12.2, 12.9 and 11.7 to 9.9, 8.8 and 10.9, and values of 1 MiB from 11.0, 14.6 and 11.1 to 9.7, 9.3 and 9.0.
 
-The prototype hooked every socket write, kept the least delay for ever, polled every 0.4 ms, and had met only clients in its own zone. The product counts only bulk data, so the write path has no hook:
-a large value in the queue delays the acknowledgements of bulk data anyway. Acknowledgement timestamps on the socket's error queue would have avoided polling. They were not tried, because Go's poller treats that queue as an error.
+The prototype hooked every socket write, kept the least delay for ever, polled every 0.4 ms, and had met only clients in its own zone. The product counts only bulk data and preloaded values, so small writes pass no hook.
+In the model, counting those values took their mean queue from 1.8 to 0.9 ms, and their transfer from 35 to 19 ms. They count only as far as bulk data has sent as much, which is its minimum share. Acknowledgement timestamps on the socket's error queue would have avoided polling. They were not tried, because Go's poller treats that queue as an error.
 
 ## What failed in the model
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -476,19 +477,52 @@ func TestFlowToANodeKeepsAShareOnANoisyPath(t *testing.T) {
 	})
 }
 
+// sendLargeValue returns once two followers have size bytes each. Each has two fragments in flight.
+func (n *modelNode) sendLargeValue(size int) (meanDelay time.Duration) {
+	const fragmentSize, slotCount = 32 << 10, 4
+	var slots sync.WaitGroup
+	fragmentCount := 2 * size / fragmentSize
+	for range slotCount {
+		slots.Go(func() {
+			for range fragmentCount / slotCount {
+				n.scheduler.CountLargeWrite(fragmentSize)
+				var departureTime time.Time
+				n.update(func() {
+					departureTime = n.enqueue(fragmentSize)
+					meanDelay += n.getQueueDelay() / time.Duration(fragmentCount)
+				})
+				time.Sleep(time.Until(departureTime) + localRoundTripTime + pongDelay)
+			}
+		})
+	}
+	slots.Wait()
+	return meanDelay
+}
+
+func TestLargeValueDisplacesBulkData(t *testing.T) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
+		const valueCount = 20
+		node.startPages(modelPath{})
+		var meanDelay, meanDuration time.Duration
+		for range valueCount {
+			time.Sleep(400 * time.Millisecond)
+			start := time.Now()
+			meanDelay += node.sendLargeValue(1<<20) / valueCount
+			meanDuration += time.Since(start) / valueCount
+		}
+		assert.Less(t, meanDelay, queueDuration)
+		assert.Less(t, meanDuration, 24*time.Millisecond)
+	})
+}
+
 func TestContinuousLargeWritesLeaveBulkDataHalfOfTheLink(t *testing.T) {
 	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
 		node.startPages(modelPath{})
-		// A leader has two fragments in flight to each of two followers.
-		for range 4 {
-			node.senders.Go(func() {
-				for node.ctx.Err() == nil {
-					var departureTime time.Time
-					node.update(func() { departureTime = node.enqueue(32 << 10) })
-					time.Sleep(time.Until(departureTime) + localRoundTripTime + pongDelay)
-				}
-			})
-		}
+		node.senders.Go(func() {
+			for node.ctx.Err() == nil {
+				node.sendLargeValue(1 << 20)
+			}
+		})
 		node.requireSteadyState(0.45, 2*maxQuietDelay)
 	})
 }

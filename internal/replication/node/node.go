@@ -124,7 +124,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n.shared}, Logger: config.Logger,
 		// This lets the queues of two followers each hold every accepted write.
 		Memory:      min(4*config.WriteMemory, transport.DefaultMemory),
-		ObservePong: config.Scheduler.ObservePong,
+		ObservePong: config.Scheduler.ObservePong, ObservePreload: config.Scheduler.CountLargeWrite,
 	})
 	config.Scheduler.SetPinger(n.transport.PingNextPeer)
 	l := newLoop(n.shared, n.transport, server, lineageManager)

@@ -43,6 +43,8 @@ func (p *preload) canSend() bool {
 type preloadQueue struct {
 	preloads []*preload
 	lastID   uint64
+	// takenSize counts the bytes of the fragments that have left the queue.
+	takenSize int
 	// frames holds releases, and the acknowledgements of the peer's preloads.
 	frames []byte
 }
@@ -105,7 +107,7 @@ func (q *preloadQueue) appendFrames(batch []byte) (extended []byte, hasMore bool
 		p := q.preloads[index]
 		fragment := p.value[p.sentSize:min(p.sentSize+fragmentSize, len(p.value))]
 		batch = appendFrame(batch, framePreload, fragment, p.id, uint64(p.sentSize), uint64(len(p.value)))
-		p.sentSize += len(fragment)
+		p.sentSize, q.takenSize = p.sentSize+len(fragment), q.takenSize+len(fragment)
 	}
 	return batch, slices.ContainsFunc(q.preloads, (*preload).canSend)
 }

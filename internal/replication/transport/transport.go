@@ -46,6 +46,8 @@ type Config struct {
 	Memory int64
 	// ObservePong, which may be nil, receives the send time of each answered ping. It must not block or call the transport.
 	ObservePong func(pingTime time.Time)
+	// ObservePreload is like ObservePong, for the size of the parts of large values that are about to be written.
+	ObservePreload func(size int)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
