@@ -112,4 +112,4 @@ The clients' p99 beside scans was about 1.5 ms above the leader's. So while bulk
 ## Known limits
 
 In the model, the window keeps less of the link than the controller did in three cases, although those tests delayed only pings then. A sender that pauses on a noisy host gets about 70%, and a queue whose delay fluctuates threefold 60%.
-A sender far below the link loses half of its rate under a delay of 5 ms in every second 50 ms. A flow to a node gets 5% if each acknowledgement has an independent exponential delay with a mean of 3 ms.
+A sender far below the link loses half of its rate under a delay of 5 ms in every second 50 ms. A flow to a node got 4% under an exponential delay with a mean of 3 ms, until its base delay included the jitter of the link. It now gets 63 to 81% on four seeds, on one of them with a queue of 12 ms.

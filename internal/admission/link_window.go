@@ -188,3 +188,9 @@ func (w *linkWindow) updateBaseDelay() {
 	slices.Sort(sorted[:])
 	w.baseDelay = min(sorted[len(sorted)-1], 2*sorted[len(sorted)-2])
 }
+
+// getJitter returns by how much the base delay exceeds its least recent sample, beyond the resolution of checks. The
+// acknowledgements of one connection arrive in order, so each is as late as the latest before it, unlike the fastest proof.
+func (w *linkWindow) getJitter() time.Duration {
+	return max(w.baseDelay-slices.Min(w.delaySamples[:])-minCheckInterval, 0)
+}

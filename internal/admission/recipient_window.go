@@ -54,7 +54,7 @@ func (w *recipientWindow) checkAdmissibleSize(now time.Time, flow *Flow, link *l
 	if w.isCheckDue(now) {
 		w.check(now)
 	}
-	w.baseDelay = max(w.minDelaySample, link.baseDelay)
+	w.baseDelay = max(w.minDelaySample, link.baseDelay+link.getJitter())
 	// The window must outlast two checks, because a small step may have given the least sample.
 	w.rate, w.extraDelay = max(w.rate, minRecipientShare*link.rate), minCheckInterval
 	if link.isSharedWithOthers(now, flow) {
