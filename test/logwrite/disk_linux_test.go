@@ -17,7 +17,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/test/prerequisite"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -55,13 +54,13 @@ func mountDisk(t *testing.T, features, mountOptions string) *disk {
 		},
 	})
 	if err != nil {
-		prerequisite.Skipf(t, "cannot mount FUSE: %v", err)
+		t.Skipf("the kernel cannot mount FUSE: %v", err)
 	}
 	closeFUSEOnExec(t)
 	// The kernel releases the loop device some time after the file system.
 	t.Cleanup(func() { testcluster.WaitUntil(t, "FUSE is unmounted", func() bool { return server.Unmount() == nil }) })
 	if err := runCommand("mount", "-o", "loop,noinit_itable,"+mountOptions, filepath.Join(fusePath, "device"), d.mountPoint); err != nil {
-		prerequisite.Skipf(t, "cannot mount a loop device: %v", err)
+		t.Skipf("the kernel cannot mount a loop device: %v", err)
 	}
 	t.Cleanup(func() {
 		d.flushDelay.Store(0)

@@ -17,7 +17,6 @@ import (
 
 	"github.com/telwick/telwick/internal/base/blockingio"
 	"github.com/telwick/telwick/internal/bench/localcluster"
-	"github.com/telwick/telwick/test/prerequisite"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -74,7 +73,7 @@ func countRingWrites(t *testing.T, nodes ...*localcluster.Node) (count float64) 
 
 func requireRing(t *testing.T) {
 	if !blockingio.HasRing() {
-		prerequisite.Skipf(t, "the kernel refuses io_uring")
+		t.Skip("the kernel refuses io_uring")
 	}
 }
 
