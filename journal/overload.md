@@ -37,9 +37,26 @@ These were rejected by reasoning:
 
 Three faults appeared on virtual time, with links of 400 KB/s:
 
-- **The commit window ratcheted up.** A partition in its smallest window took the queue of its neighbours on the link for its base latency, and aimed at three times that. The target is now at most a quarter of the timeout. Without any base latency, syncs of 200 ms would pin every window to 16 KiB.
+- **The commit window ratcheted up.** A partition in its smallest window took the queue of its neighbours on the link for its base latency, and aimed at three times that. The target is now at most an eighth of the timeout; with a quarter, one put in 250,000 still outlasted its deadline. Without any base latency, syncs of 200 ms would pin every window to 16 KiB.
 - **One request was 0.7 s of work.** After a pause, the client sent all that waited in a request of 256 KiB, and a leader takes a request whole: 71 to 84% succeeded, and up to an eighth of the failures had an unknown outcome. Requests are now 16 KiB after a refusal, and grow while they are quick.
 - **One pause failed many calls together,** and took the shedder's limit to 1: 78% succeeded. The limit now falls by at most a third in a quarter of the timeout.
+
+## Results
+
+The same benchmark and machine, with `--memory 1GiB` and phases of 4 s, one run each. The capacity is that of 500 callers, so larger batches can exceed it. Repeated runs differed by up to a factor of 2, because the store's cost varies as it fills.
+
+| Limit | One Go client | 300 Go clients | gRPC | HTTP |
+| --- | --- | --- | --- | --- |
+| CPU, 1 KB | 1.86 | 1.37 | 1.74 | **0.01** |
+| CPU, 8 KB | 1.35 | 0.91 | **0.53** | **0.52** |
+| One hot partition, 8 KB | 1.19 | 1.14 | 0.86 | **0.57** |
+| Disk, with `--memory 256MiB` and phases of 15 s | 0.92 | 0.92 | | |
+
+Except for HTTP at 1 KB, under 1% of the failures had an unknown outcome. In a profile of gRPC at 8 KB, receiving and answering calls took about 45% of the CPU, and the event loop 8%. No server can refuse for free, and those callers have no shedder.
+With HTTP at 1 KB, the probable cause is that each request in progress needs a connection, and the excess waits in the kernel's accept queue until its caller has left.
+On virtual time, where only stores and links limit the rate, every interface reaches 0.85 to 1.0.
+
+The client's part takes about 3% of a closed-loop writer's CPU time in a profile, and the leader's part does not show.
 
 ## Limits
 

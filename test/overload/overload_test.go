@@ -81,6 +81,7 @@ func TestOverloadIsRefusedEarlyAndTheCapacitySucceeds(t *testing.T) {
 				results := l.listResults(startTime.Add(warmUpSeconds*time.Second), measuredSeconds*time.Second)
 				successes, refusals := selectResults(results, nil), selectResults(results, errRefused)
 				t.Logf("of %d puts, %d succeeded and %d were refused; the capacity is %d", len(results), len(successes), len(refusals), measuredSeconds*capacity)
+				t.Log("the longest success took", computePercentile(selectResults(l.results, nil), 100).Milliseconds(), "ms")
 				require.GreaterOrEqual(t, len(successes), measuredSeconds*capacity*8/10)
 				require.Greater(t, len(refusals), len(results)/3, "the load must exceed the capacity")
 				requireAllSucceeded(t, selectOthers(l.listResults(startTime, time.Minute), errRefused))

@@ -10,9 +10,9 @@ const (
 	// factor of 2 with the phase of the syncs, and at least at minCommitTarget.
 	baseLatencyFactor = 3
 	minCommitTarget   = 100 * time.Millisecond
-	// The queues of other partitions can pass for that latency. So the target is at most 1/timeoutDivisor of the
+	// The queues of other partitions can pass for that latency. So the target is at most 1/targetDivisor of the
 	// timeouts of the writes, within these bounds.
-	timeoutDivisor                 = 4
+	targetDivisor                  = 8
 	minTargetLimit, maxTargetLimit = 250 * time.Millisecond, 2 * time.Second
 	// defaultWriteTimeout is assumed for a request without one, which is from release 0.3.0.
 	defaultWriteTimeout = 2 * time.Second
@@ -46,7 +46,7 @@ func (w *commitWindow) acquire(writes []*Write, now time.Time) windowUse {
 	use := windowUse{proposeTime: now, maxTarget: maxTargetLimit, isInMinWindow: w.limit == minWindowSize}
 	for _, write := range writes {
 		use.size += write.Size
-		use.maxTarget = min(use.maxTarget, max(cmp.Or(write.Timeout, defaultWriteTimeout)/timeoutDivisor, minTargetLimit))
+		use.maxTarget = min(use.maxTarget, max(cmp.Or(write.Timeout, defaultWriteTimeout)/targetDivisor, minTargetLimit))
 	}
 	w.usedSize += use.size
 	use.usedSize = w.usedSize

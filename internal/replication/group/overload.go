@@ -17,6 +17,8 @@ const (
 	congestedQueueTimeoutTicks = 2 * TicksPerSecond
 	commitTimeoutTicks         = 5 * TicksPerSecond
 
+	// A congested leader refuses a write that has waited for 1/timeoutDivisor of its timeout.
+	timeoutDivisor = 4
 	// A new write is refused at once if minStandingQueueLength writes wait, and the first has waited for
 	// 1/standingQueueDivisor of the new one's timeout. That many writes keep the partition busy.
 	minStandingQueueLength = 16
