@@ -12,22 +12,26 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 const (
 	gigabitCapacity = 120e6
 	// minQuietUtilization allows for the time in which steps are spaced below the rate.
 	minQuietUtilization = 0.82
+	minNoisyUtilization = 0.8
 	// maxQuietDelay bounds the p99 of the queue, and maxNoisyDelay does so on a link whose round trips vary for other reasons.
 	maxQuietDelay = 2500 * time.Microsecond
 	maxNoisyDelay = 10 * time.Millisecond
 )
 
-func (l *modelLink) requireSteadyState(minUtilization float64, maxDelay time.Duration) {
+func (l *modelLink) requireSteadyState(minUtilization float64, maxDelay time.Duration) (utilization float64) {
 	l.network.t.Helper()
 	utilization, delayP99 := l.measure(10 * time.Second)
 	assert.Greater(l.network.t, utilization, minUtilization)
 	assert.Less(l.network.t, delayP99, maxDelay)
+	return utilization
 }
 
 func (l *modelLink) setCapacity(capacity float64) { l.network.update(func() { l.capacity = capacity }) }
@@ -136,30 +140,33 @@ func runWithEachNoise(t *testing.T, capacity float64, test func(*testing.T, *mod
 	}
 }
 
-// requireSteadyStateUnderNoise allows a longer queue under clustered noise, whose delays reach tens of milliseconds.
-func (n *modelNode) requireSteadyStateUnderNoise() {
-	n.t.Helper()
-	maxDelay := maxNoisyDelay
-	if strings.HasSuffix(n.t.Name(), "clustered") {
-		maxDelay = 15 * time.Millisecond
+// checkUtilization returns an error unless utilization exceeds minUtilization.
+func checkUtilization(utilization, minUtilization float64) error {
+	if utilization <= minUtilization {
+		return fmt.Errorf("the utilization is %.2f, expected over %.2f", utilization, minUtilization)
 	}
-	n.requireSteadyState(0.75, maxDelay)
+	return nil
 }
 
 func TestDelaysWithoutAQueueLeaveMostOfTheLink(t *testing.T) {
 	runWithEachNoise(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
 		node.startPages(modelPath{})
 		time.Sleep(5 * time.Second)
-		node.requireSteadyStateUnderNoise()
+		node.requireSteadyState(minNoisyUtilization, maxNoisyDelay)
 	})
 }
 
 func TestDelaysWithoutAQueueDoNotSlowASenderThatIsFarBelowTheLink(t *testing.T) {
 	const capacity, senderRate = 1200e6, 210e6
-	runWithEachNoise(t, capacity, func(_ *testing.T, node *modelNode) {
+	runWithEachNoise(t, capacity, func(t *testing.T, node *modelNode) {
 		node.startSender(ClassPage, modelPath{getWriteTime: func(size int) time.Duration { return time.Duration(float64(size) / senderRate * 1e9) }}, nil)
 		time.Sleep(5 * time.Second)
-		node.requireSteadyState(0.45*senderRate/capacity, time.Millisecond)
+		if strings.HasSuffix(t.Name(), "5_ms_for_50_ms_of_100") {
+			utilization := node.requireSteadyState(0.45*senderRate/capacity, time.Millisecond)
+			knownissue.ExpectFailure(t, checkUtilization(utilization, minNoisyUtilization*senderRate/capacity))
+			return
+		}
+		node.requireSteadyState(minNoisyUtilization*senderRate/capacity, time.Millisecond)
 	})
 }
 
@@ -170,7 +177,7 @@ func TestShareReturnsAfterAFaultOfANoisyLink(t *testing.T) {
 			node.setCapacity(capacity)
 			time.Sleep(5 * time.Second)
 		}
-		node.requireSteadyStateUnderNoise()
+		node.requireSteadyState(minNoisyUtilization, maxNoisyDelay)
 	})
 }
 
@@ -180,7 +187,7 @@ func TestWindowFollowsAFallOfCapacityOnANoisyLink(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		node.setCapacity(40e6)
 		time.Sleep(5 * time.Second)
-		node.requireSteadyStateUnderNoise()
+		node.requireSteadyState(minNoisyUtilization, maxNoisyDelay)
 	})
 }
 
@@ -195,7 +202,7 @@ func TestContendedHostStillUsesMostOfTheLink(t *testing.T) {
 			return 0
 		}}, nil)
 		time.Sleep(5 * time.Second)
-		node.requireSteadyState(0.55, maxNoisyDelay)
+		node.requireSteadyState(0.65, maxNoisyDelay)
 	})
 }
 
@@ -207,7 +214,7 @@ func TestNoiseThatStartsAndEndsCostsLittle(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		node.update(func() { node.getNoise = getNoise })
 		utilization, _ := node.measure(3 * time.Second)
-		assert.Greater(t, utilization, 0.55)
+		assert.Greater(t, utilization, 0.7)
 		node.update(func() { node.getNoise = getNoNoise })
 		node.requireSteadyState(minQuietUtilization, 4*time.Millisecond)
 	})
@@ -215,12 +222,13 @@ func TestNoiseThatStartsAndEndsCostsLittle(t *testing.T) {
 
 // Packets leave in bursts, so the delays of a real queue vary more than the model's.
 func TestFluctuatingQueueIsNotLearnedAsBaseDelay(t *testing.T) {
-	runWithNode(t, gigabitCapacity, func(_ *testing.T, node *modelNode) {
+	runWithNode(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
 		node.setNoise(func(random *rand.Rand, _ int) time.Duration {
 			return time.Duration(random.Float64() * 3 * float64(node.getQueueDelay()))
 		})
 		node.startPages(modelPath{})
-		node.requireSteadyState(0.45, 4*time.Millisecond)
+		utilization := node.requireSteadyState(0.45, 4*time.Millisecond)
+		knownissue.ExpectFailure(t, checkUtilization(utilization, minNoisyUtilization))
 	})
 }
 
@@ -469,11 +477,13 @@ func TestFlowToANodeKeepsAShareOnANoisyPath(t *testing.T) {
 	runWithEachNoise(t, gigabitCapacity, func(t *testing.T, node *modelNode) {
 		node.startSender(ClassRepair, modelPath{isToNode: true}, nil)
 		time.Sleep(5 * time.Second)
-		minUtilization := 0.4
 		if strings.HasSuffix(t.Name(), "exponential") {
-			minUtilization = 0.02 // Pongs are much faster than acknowledgements that arrive in order, as if the recipient had a queue.
+			// Pongs are much faster than acknowledgements that arrive in order, as if the recipient had a queue.
+			utilization := node.requireSteadyState(0.02, maxNoisyDelay)
+			knownissue.ExpectFailure(t, checkUtilization(utilization, minNoisyUtilization))
+			return
 		}
-		node.requireSteadyState(minUtilization, maxNoisyDelay)
+		node.requireSteadyState(0.75, maxNoisyDelay)
 	})
 }
 

@@ -204,6 +204,7 @@ func TestCutNeverMakesAPutFail(t *testing.T) {
 			require.InDelta(t, c.readMetric(c.Nodes[node.ID-1], "telwick_disk_free_bytes")+float64(node.PinnedBytes), node.DiskFreeBytes, 100_000)
 		}
 		require.Greater(t, pinnedBytes, int64(300_000))
+		require.Zero(t, c.sumMetric("telwick_cut_evictions_total"))
 
 		c.putRandomValues(dataSize)
 		time.Sleep(time.Minute)
