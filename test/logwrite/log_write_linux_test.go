@@ -2,6 +2,7 @@ package logwrite
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -23,11 +24,36 @@ import (
 // refusalArgument makes the test binary execute its further arguments without io_uring.
 const refusalArgument = "refuse-io-uring"
 
+// namespaceVariable is set in the environment after executeInMountNamespace.
+const namespaceVariable = "TELWICK_TEST_HAS_MOUNT_NAMESPACE"
+
 func TestMain(m *testing.M) {
 	if len(os.Args) > 2 && os.Args[1] == refusalArgument {
 		log.Fatal(executeWithoutRing(os.Args[2:]))
 	}
+	if os.Getenv(namespaceVariable) == "" {
+		_ = executeInMountNamespace() // Without the privilege, mountDisk skips each test.
+	}
 	os.Exit(testcluster.Main(m))
+}
+
+// executeInMountNamespace restarts the test binary with private mounts. A process that copied a shared namespace,
+// such as a browser's sandbox, would keep the disks mounted. It returns only after an error.
+func executeInMountNamespace() error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // After an error, the thread ends together with its namespace.
+		err := unix.Unshare(unix.CLONE_NEWNS)
+		if err == nil {
+			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+		}
+		executable, pathErr := os.Executable()
+		if err = errors.Join(err, pathErr); err == nil {
+			err = unix.Exec(executable, os.Args, append(os.Environ(), namespaceVariable+"=1"))
+		}
+		result <- err
+	}()
+	return <-result
 }
 
 // executeWithoutRing refuses io_uring_setup as the default seccomp profile of Docker does. It returns only after an error.
