@@ -34,6 +34,7 @@ A replica's JSON Lines file has no history, so a `*.history` file now accompanie
   a follower had answered, so the write is kept. The cost is a report of unacknowledged writes, unless a retry has stored the same value.
 - **An unproven loss says so.** Without a shared branch or a jump, take a record with version v, which the cluster lacks. Either the cluster deleted it, or a restore lost it and v went to a key that was deleted later.
   All disks can be equal in both, so it is kept. The status called it a lost write, and advised an import that would undo the deletion. It now names both causes.
+  Data that is older than the last 128 branches stays a known issue: there the disks are equal only because the replicas have discarded the proof.
 - **Lost deletes** leave no record. They are the live records from before the shared version that the quarantined data lacks. An erasure that was lost matters most, so the judge merges both sides.
 - **The remainder is committed first,** even if it is empty. A state that is half removed would look damaged, and be judged without its history.
 - **Memory.** `salvage` kept the whole log, up to 128 MiB. Inside a node, that could exceed `--memory`, so the reader now drops the entries that the store has applied.

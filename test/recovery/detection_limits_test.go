@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -103,6 +105,31 @@ func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportADeletedRecordAsUnproven(
 		c.Restart(c.Nodes[2])
 		time.Sleep(time.Minute)
 		requireUnprovenRecord()
+	})
+}
+
+// No write is lost, and the live replicas had the branches that prove it.
+func TestDeletedValueLeavesQuarantinedDataThatIsOlderThanTheHistory(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		const leaderCount = 130
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "10s"))
+		c.PutTraceableValues()
+		time.Sleep(2 * time.Second) // Every replica then has the values.
+		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) {
+			for index := range uint64(leaderCount) {
+				require.NoError(t, c.Admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, 1+index%2))
+				_, err := c.Store.Put(c.Context(), []byte("other"), nil)
+				require.NoError(t, err)
+			}
+			virtualcluster.StateCorruptions["missing identity"](t, fs)
+		})
+		var violation error
+		if problems := c.listLostWriteProblems(); len(problems) > 0 {
+			require.Contains(c, problems[0].Message, unprovenWarning)
+			violation = fmt.Errorf("no write was lost, and the status reports: %s", problems[0].Message)
+		}
+		knownissue.ExpectFailure(c, violation)
 	})
 }
 
