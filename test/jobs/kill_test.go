@@ -80,18 +80,29 @@ func TestJobsSurviveKillsUnderFaults(t *testing.T) {
 	assert.Positive(t, faults.Counts.Writes.Load())
 }
 
+// listCommittedFiles returns the files of an unfinished export from which a resume can continue. A JSON Lines pass that
+// loses its cut before its first commit never has a file: the updates then hold all progress.
+func listCommittedFiles(t *testing.T, location, format string) []archive.File {
+	export := jobtest.OpenExport(t, location)
+	if format == "jsonl" {
+		return slices.Concat(export.Files, export.CatchUpFiles)
+	}
+	return export.Files
+}
+
 func exportWithKills(t *testing.T, source *jobtest.TestCluster, stable jobtest.RecordMap, location, format string) {
 	arguments := []string{"export", "--output", location, "--format", format}
-	killRepeatedly(t, source, func() bool { return archive.CountRecords(jobtest.OpenExport(t, location).Files) > 0 }, arguments...)
-	committed := jobtest.OpenExport(t, location).Files
+	killRepeatedly(t, source, func() bool { return archive.CountRecords(listCommittedFiles(t, location, format)) > 0 }, arguments...)
+	committed := listCommittedFiles(t, location, format)
 	assert.Contains(t, source.Run(t, 1, "verify", location).Stderr, "missing interval")
 
 	source.Run(t, 0, arguments...)
 	export := jobtest.OpenExport(t, location)
 	assert.True(t, export.IsConsistent)
-	if format == "native" || export.Cut.ID == committed[0].CutID { // JSON Lines start again if the restarts of the nodes lose their cut.
-		assert.Subset(t, export.Files, committed, "a resume keeps the committed files")
+	if format == "jsonl" { // JSON Lines start again if the restarts of the nodes lose their cut.
+		committed = slices.DeleteFunc(committed, func(file archive.File) bool { return file.CutID != export.Cut.ID })
 	}
+	assert.Subset(t, export.Files, committed, "a resume keeps the committed files")
 	listing, err := export.Store.List(t.Context())
 	require.NoError(t, err)
 	assert.Len(t, listing, len(export.Files)+len(export.UpdateFiles)+2, "only the manifest, its copy and its files remain")
