@@ -29,7 +29,9 @@ func (d dialCounter) Dial(ctx context.Context, address string) (net.Conn, error)
 // crashLeader returns a client that has written to nodes 2, 3 and 1 in turn, and then kills node 1. Node 3 succeeds it.
 func crashLeader(t *testing.T, m *mockCluster) (c *kvclient.Client, countDials func(nodeID uint64) int64) {
 	config, dials := m.getConfig(), dialCounter{m.clientHost, map[string]*atomic.Int64{getAddress(1): {}, getAddress(2): {}, getAddress(3): {}}}
-	config.Network = dials
+	// A directory lookup picks its target at random, and needs a connection of its own to an endpoint. With node 1 as the
+	// only endpoint, every dial of another node after the crash is for a write or a tunnel.
+	config.Network, config.Endpoints = dials, []string{getAddress(1)}
 	c, err := kvclient.New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
