@@ -37,7 +37,8 @@ func TestLearnerCatchesUpInTheBackground(t *testing.T) {
 		}
 		startTime, snapshotWaitTime := time.Now(), getSendWaitTime()
 		require.ElementsMatch(t, []uint64{1, 3, 4}, c.waitForMove(firstPartitionID))
-		require.Greater(t, getSendWaitTime()-snapshotWaitTime, time.Since(startTime)/4, "the time for which the log waited for the send window")
+		// The wait is about half of the move, whose other steps have fixed durations.
+		require.Greater(t, getSendWaitTime()-snapshotWaitTime, time.Since(startTime)/3, "the time for which the log waited for the send window")
 		require.Less(t, time.Since(startTime), 4*time.Second)
 	})
 }
