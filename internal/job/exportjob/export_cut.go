@@ -22,7 +22,7 @@ const (
 	// firstCutTimeout keeps one unavailable partition from delaying the pass over the others.
 	firstCutTimeout = 5 * time.Second
 	// levelTimeout is the wait for the feature level, which rises a few seconds after the last node is upgraded.
-	levelTimeout      = firstCutTimeout - time.Second
+	levelTimeout      = 4 * time.Second
 	levelPollInterval = 200 * time.Millisecond
 	releaseInterval   = 30 * time.Second
 	// releaseTimeout bounds a request that only frees space before the cut expires.
@@ -48,17 +48,23 @@ func (o *ExportOptions) fetchNamedCut(ctx context.Context, cluster *kvclient.Cli
 	return &archive.Cut{ID: cut.ID, Time: cut.Time.UTC(), IsNamed: true}, nil
 }
 
+// retryBelowFeatureLevel repeats createCut for levelTimeout while the cluster has no cuts.
+func retryBelowFeatureLevel(ctx context.Context, createCut func() (*archive.Cut, error)) (*archive.Cut, error) {
+	cut, err := createCut()
+	for deadline := time.Now().Add(levelTimeout); errors.Is(err, kvclient.ErrCutsUnsupported) && time.Now().Before(deadline); {
+		if err = wakeup.Sleep(ctx, levelPollInterval); err == nil {
+			cut, err = createCut()
+		}
+	}
+	return cut, err
+}
+
 // createCut makes the cut of a pass or an update. A native update reads only changes, so its cut needs no reserved room.
 // JSON Lines can do only with a cut, so they take one without reserved room if no other fits.
 func (e *exporter) createCut(ctx context.Context, isUpdate bool) (*archive.Cut, error) {
 	isNative := e.options.Format == archive.FormatNative
 	options := kvclient.CutOptions{TTL: cutTTL, Prefix: e.options.Prefix, IsShort: isNative && isUpdate}
 	cut, err := e.cluster.CreateCut(ctx, options)
-	for deadline := time.Now().Add(levelTimeout); errors.Is(err, kvclient.ErrCutsUnsupported) && time.Now().Before(deadline); {
-		if err = wakeup.Sleep(ctx, levelPollInterval); err == nil {
-			cut, err = e.cluster.CreateCut(ctx, options)
-		}
-	}
 	if errors.Is(err, kvclient.ErrNoRoomForCut) && !isNative {
 		options.IsShort = true
 		cut, err = e.cluster.CreateCut(ctx, options)
@@ -71,9 +77,12 @@ func (e *exporter) createCut(ctx context.Context, isUpdate bool) (*archive.Cut, 
 
 // createFirstCut returns nil if the passes must do without a cut.
 func (e *exporter) createFirstCut(ctx context.Context) (*archive.Cut, error) {
-	attemptCtx, cancel := context.WithTimeout(ctx, firstCutTimeout)
-	defer cancel()
-	cut, err := e.createCut(attemptCtx, false)
+	cut, err := retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) {
+		// Each attempt has the whole timeout: one that expires would hide that the feature level is the cause.
+		attemptCtx, cancel := context.WithTimeout(ctx, firstCutTimeout)
+		defer cancel()
+		return e.createCut(attemptCtx, false)
+	})
 	switch {
 	case err == nil:
 		return cut, nil

@@ -229,7 +229,8 @@ func (e *exporter) planUpdate(ctx context.Context, result *archive.Result) (err 
 		return newCutError(fmt.Errorf("%d in a row were lost before their update was finished, which must take less than the setting max-cut-age: %w",
 			maxUpdateCount, cmp.Or(e.lastCutLoss, kvclient.ErrCutLost)))
 	case !e.options.AllowInconsistent:
-		if cut, err = e.createCut(ctx, true); err != nil {
+		cut, err = retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) { return e.createCut(ctx, true) })
+		if err != nil {
 			return newCutError(err)
 		}
 	}
