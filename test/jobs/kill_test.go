@@ -144,9 +144,10 @@ func restoreWithKills(t *testing.T, location string) {
 	var writtenCount int64
 	_, err := fmt.Sscanf(destination.Run(t, 0, arguments...).Stdout, "imported %d records after resuming", &writtenCount)
 	require.NoError(t, err)
-	assert.LessOrEqual(t, writtenCount, export.RecordCount)
+	records := jobtest.ReadExport(t, export, export.Files)
+	assert.LessOrEqual(t, writtenCount, int64(len(records))) // export.RecordCount omits the keys that an update adds.
 	assert.NoFileExists(t, checkpoint)
-	jobtest.AssertSameRecords(t, jobtest.ReadExport(t, export, export.Files), destination.ReadRecords(t))
+	jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))
 	destination.Run(t, 0, "diff", location, destination.GetURL())
 	faults.RequireEveryFault(t)
 }
