@@ -51,6 +51,10 @@ What remains are the entries before it notices, if it restarts or wins the next 
 **A wrong guess:** that appends and installed snapshots cover every meeting. A returning leader with a truncated log sends only snapshots, and followers that had split refused those for their overlap before anything was compared.
 The partition hung without a report in 2 of the 36 cases of `TestUndeclaredForkStopsUntilARecovery`. The header of a snapshot is now compared first. An append is also compared at its previous entry, and below the start of the log, where terms can only be lower.
 
+**A second wrong guess:** that every interval meets its other history under one partition ID. In a simulated run both histories split at one position. The left side stopped, but the right sides had different IDs,
+refused each other's snapshots for the overlap, and one kept serving. Two partitions with one start now stop, but only on a node that already has a stopped replica, so that a replica which a recovery has replaced causes no outage.
+A right side without such a counterpart looks like that of a split which a follower has yet to apply, and is a known issue.
+
 ## A write without its commit index
 
 A fork stays unnoticed if the returning replica has not stored that its last entries were committed. Compare two histories of a leader L, a follower F and a stopped third voter:

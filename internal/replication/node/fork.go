@@ -2,8 +2,11 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/transport"
 )
 
 // contradictionReason is the stored value of quarantineName that identifies a contradicted replica, so it must not change.
@@ -19,6 +22,27 @@ func (r *replica) isContradicted() bool {
 func (m *lifecycleManager) stopForkedReplica(r *replica) {
 	if r.isRunning() {
 		m.quarantineReplica(r, contradictionReason, func() {})
+	}
+}
+
+// stopConflictingSplits takes the descriptor of a snapshot, and the replica of another partition that it overlaps. If two histories
+// have split at one position, their right sides have different IDs and exchange no append, so this stops both. Only a node that has
+// a contradicted replica does so: a replica that an earlier recovery has replaced can also share its start with another partition.
+func (m *lifecycleManager) stopConflictingSplits(descriptor *pb.Descriptor, overlapped *replica) {
+	l := m.loop
+	self := descriptor.FindMemberOnNode(l.config.NodeID)
+	if self == nil || descriptor.Interval().Start != overlapped.group.Descriptor().Interval().Start ||
+		!slices.ContainsFunc(l.replicas.ordered, (*replica).isContradicted) {
+		return
+	}
+	m.stopForkedReplica(overlapped)
+	for _, member := range descriptor.Members {
+		if member != self {
+			envelope := transport.Envelope{
+				PartitionID: descriptor.PartitionId, FromReplicaID: self.ReplicaId, ToReplicaID: member.ReplicaId, Control: pb.Marshal(group.NewForkNotice()),
+			}
+			l.outbox.send(group.Message{Envelope: envelope, NodeID: member.NodeId, Flush: group.FlushAfterRound})
+		}
 	}
 }
 

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// splitLaterHistoryAndReturn forks the first partition, splits it in the later history, and starts the voter with the lost history.
+// It returns an error if a key that the later history has written is still served.
+func (c *recoveryCluster) splitLaterHistoryAndReturn(changeLostHistory func()) error {
+	c.loseHistory(changeLostHistory)
+	c.splitFirstPartition()
+	c.putHistoryKeys("after-restore")
+	time.Sleep(time.Second)
+	c.startNodes(c.voterIDs[0])
+	time.Sleep(30 * time.Second)
+	store := c.newJobClient()
+	defer store.Close()
+	for index := range historyKeyCount {
+		key := fmt.Appendf(nil, "after-restore-%02d", index)
+		if _, err := store.Get(c.newTimeoutContext(time.Second), key); err == nil {
+			return fmt.Errorf("the key %q is served although its interval has two histories", key)
+		}
+	}
+	return nil
+}
+
+// Both splits see the same records, so they choose the same position.
+func TestRightSidesStopIfBothHistoriesSplitAtOnePosition(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		require.NoError(c, c.splitLaterHistoryAndReturn(c.splitFirstPartition))
+		c.requireStopAndRecovery()
+	})
+}
+
+func TestRightSideStopsIfOnlyTheLaterHistorySplits(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		knownissue.ExpectFailure(c, c.splitLaterHistoryAndReturn(func() {}))
+		c.requireStopAndRecovery()
+	})
+}
