@@ -30,6 +30,9 @@ A leader's own connections keep working, so it learned of a blocked port only fr
 The client knows first. Its second attempt now names the silent node, the follower passes that on, and the leader probes at once.
 That alone still failed sometimes, because the notice travelled on a connection that the block had silenced. So a node also probes when a peer has been silent for 0.6 s.
 
+About 3 in 100 runs of the test still took 3 s. The blocked leader had won another term, which made the client forget its silence and wait a whole hedge delay again. The client now keeps that.
+The longest of 2,923 later attempts took under 2.95 s. A dial timeout of 1.25 s had not helped.
+
 ## Overloaded nodes reported a blocked port
 
 That was seen once, and did not recur in the overload benchmark. A dial-back counted any timeout as a blocked port, also one after the kernel had accepted the connection. A process that is starved for 1.5 s, at either end, gives exactly that,

@@ -379,6 +379,9 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	c.table.MergeRoutes(coded.Routes)
 	e.probeNeededPaths(attempt, err)
 	hasNewRoute, locateErr := e.checkForNewRoute(attempt.route)
+	if hasNewRoute && coded.Code == pb.Code_CODE_UNAVAILABLE && time.Since(attempt.startTime) >= attempt.hedgeDelay {
+		c.health.recordTimeout(attempt.target.NodeID) // A new term of the same leader does not end its silence.
+	}
 	if hasNewRoute || locateErr != nil {
 		return 0, locateErr
 	}
