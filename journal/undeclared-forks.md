@@ -52,8 +52,9 @@ What remains are the entries before it notices, if it restarts or wins the next 
 The partition hung without a report in 2 of the 36 cases of `TestUndeclaredForkStopsUntilARecovery`. The header of a snapshot is now compared first. An append is also compared at its previous entry, and below the start of the log, where terms can only be lower.
 
 **A second wrong guess:** that every interval meets its other history under one partition ID. In a simulated run both histories split at one position. The left side stopped, but the right sides had different IDs,
-refused each other's snapshots for the overlap, and one kept serving. Two partitions with one start now stop, but only on a node that already has a stopped replica, so that a replica which a recovery has replaced causes no outage.
-A right side without such a counterpart looks like that of a split which a follower has yet to apply, and is a known issue.
+refused each other's snapshots for the overlap, and one kept serving. The same happened if only the serving history had split.
+The partition of a snapshot now stops if it overlaps a stopped replica or the right neighbor of one. An overlap alone is no evidence, since a follower may have yet to apply a split.
+Beside a stopped replica, such a follower can stop a partition with one history, until the recovery that is due anyway.
 
 ## A write without its commit index
 

@@ -113,11 +113,16 @@ func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				c.contradictMajority(func() {}, c.splitFirstPartition)
+				var rightID uint64
+				c.contradictMajority(func() {}, func() {
+					sides, err := c.Admin.SplitPartition(c.Context(), c.partitionID)
+					require.NoError(c, err)
+					rightID = sides[1].ID
+				})
 				prepare(c)
 				status := c.fetchStatus()
 				require.Contains(c, status.UnavailablePartitionIDs, c.partitionID)
-				require.Equal(c, []uint64{pb.SystemPartitionID, c.partitionID}, status.ContradictedPartitionIDs)
+				require.Equal(c, []uint64{pb.SystemPartitionID, c.partitionID, rightID}, status.ContradictedPartitionIDs)
 				c.recoverCluster()
 				c.waitForHealthyPartitions()
 				require.NoError(c, c.findMissingHistoryKey("after-restore"))

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // splitLaterHistoryAndReturn forks the first partition, splits it in the later history, and starts the voter with the lost history.
@@ -40,7 +38,7 @@ func TestRightSidesStopIfBothHistoriesSplitAtOnePosition(t *testing.T) {
 
 func TestRightSideStopsIfOnlyTheLaterHistorySplits(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		knownissue.ExpectFailure(c, c.splitLaterHistoryAndReturn(func() {}))
+		require.NoError(c, c.splitLaterHistoryAndReturn(func() {}))
 		c.requireStopAndRecovery()
 	})
 }

@@ -25,14 +25,17 @@ func (m *lifecycleManager) stopForkedReplica(r *replica) {
 	}
 }
 
-// stopConflictingSplits takes the descriptor of a snapshot, and the replica of another partition that it overlaps. If two histories
-// have split at one position, their right sides have different IDs and exchange no append, so this stops both. Only a node that has
-// a contradicted replica does so: a replica that an earlier recovery has replaced can also share its start with another partition.
+// stopConflictingSplits takes the descriptor of a snapshot, and the replica of another partition that it overlaps. The right side of
+// a split has an ID that only one history knows, so no append shows its fork. Both partitions therefore stop if overlapped or its
+// left neighbor is contradicted. That can also stop a partition with one history, until the recovery that is due anyway.
 func (m *lifecycleManager) stopConflictingSplits(descriptor *pb.Descriptor, overlapped *replica) {
-	l := m.loop
+	l, span := m.loop, overlapped.group.Span()
+	isEvidence := func(r *replica) bool {
+		other := r.group.Span()
+		return r.isContradicted() && (r == overlapped || (other.Keyspace == span.Keyspace && other.Interval.End == span.Interval.Start))
+	}
 	self := descriptor.FindMemberOnNode(l.config.NodeID)
-	if self == nil || descriptor.Interval().Start != overlapped.group.Descriptor().Interval().Start ||
-		!slices.ContainsFunc(l.replicas.ordered, (*replica).isContradicted) {
+	if self == nil || !slices.ContainsFunc(l.replicas.ordered, isEvidence) {
 		return
 	}
 	m.stopForkedReplica(overlapped)
