@@ -1,0 +1,86 @@
+# Where the time goes after the new write path
+
+## Question
+
+What did each step of the write path gain, and what still stands between it and a p99 of 10 ms? The [run on 450 servers](where-the-time-goes.md) has not been repeated.
+These runs had three nodes and 128 writing clients, on an AMD EPYC guest with 32 vCPUs and nothing else. Each pair alternated three times. The host's speed varied by 20% between runs, so a smaller difference shows nothing.
+
+| Name | Flags of `telwick bench nightly` |
+| --- | --- |
+| night | `--profile night --duration 20s --partial-passes --write-only-duration 4s --warm-up-duration 4s` |
+| dense | `--profile dense --keys 1000000 --memory-limit 0 --server-argument=--memory=2GiB --write-only-duration 0 --warm-up-duration 4s --change-interval 0 --duration 18s --write-rate 15000 --settle-timeout 15s` |
+| scans | `--profile production --nodes 3 --keys 400000 --memory-limit 0 --rest-duration 0 --partial-passes --duration 15s --stagger 1s --warm-up-duration 3s --write-only-duration 0s --settle-timeout 4s` |
+
+## Each step
+
+| Step | Run | Thousand records per CPU-second, before | After | Worst node's write p99 after, ms |
+| --- | --- | --- | --- | --- |
+| [Cycle](write-cycle.md) and GC headroom, over 0.3.0, for 25 s | night | 172; 185; 195 | 167; 196; 195 | 10.0; 8.8; 9.5 |
+| Cycle and [active follower](active-follower.md) | night | 184; 208; 185 | 231; 222; 203 | 8.0; 8.0; 8.7 |
+| [Direct log](direct-log.md) | night | 229; 213; 213 | 263; 258; 249 | 9.9; 8.0; 8.9 |
+| [Encoding in the client](encode-once.md) | night | 253; 256; 271 | 249; 277; 258 | 8.9; 10.5; 10.2 |
+| [Send window](send-window.md) | scans | 526; 589; 606 | 622; 582; 597 | 11.5; 11.1; 11.4 |
+
+Cheaper pages, the request index and cheaper rewrites have no run of their own. The limit of a night's write is about 102 µs without a store, by a prototype, and it now takes 324 to 344.
+With 256 writes in flight and TLS, a write takes 39; 37; 37 µs, against 62; 53; 53 in 0.3.0.
+
+## The tail
+
+| Cause | Evidence | Outcome |
+| --- | --- | --- |
+| After a split, each client's refused write and its retry both waited for a cycle | 0.4 to 0.5% of night's writes were slow outside the leader, at a p99 of 10.1; 10.2; 9.9 ms | A retry bypasses the cycle. With the adaptive period, 8.5; 8.1; 8.4 |
+| The load generator had three CPUs | Its own delay in dense had a p99 of 2 to 7 ms, and 0.5 to 0.8 with eight | Earlier p99s of dense are invalid |
+| A log sync of over 3 ms | It overlapped half of the slow writes in traces of scans and dense | See below |
+| Long rounds of the loop in dense, beside flushes and collections | Rounds over 1 ms take 13 to 17% of the time, and overlap 54 to 81% of the slow writes | **Open** |
+
+The disk's interrupts go to a CPU of the jobs. I guessed that the kernel thread which finishes a write of `io_uring` waits there, and tested that at `84573707`:
+
+| Variant | scans: p99, ms | Slow by their own sync, % | dense: p99, ms |
+| --- | --- | --- | --- |
+| As shipped | 9.2; 8.3; 8.4 | 0.29; 0.12; 0.07 | Not run |
+| No job runs on that CPU | 8.3; 8.3; 8.6 | 0.07; under 0.07; 0.11 | 10.7; 13.0; 11.7 |
+| The sync thread writes instead of `io_uring` | 8.4; 8.1; 8.3 | Under 0.04 | 13.7; 10.1; 9.9 |
+
+So the ring adds a few slow syncs, but too few to explain the miss. Scans had fallen from about 11 ms before this test, by spaced steps and a shorter period on a busy link, and dense misses without the ring too.
+The figure for dense in the manual is that of the second row. Without the ring it gave 158; 157; 156 thousand records per CPU-second against 165; 152; 165, and 60 writes of its first run failed or were still unsent, which I did not examine.
+
+## Earlier figures
+
+These were the manual's figures before release 0.3.0, with one writing client.
+
+### Production
+
+Telwick at `e60c581` alternated with Valkey 9.1.0 on a guest with 32 vCPUs. It ran on 4 nodes of 256 MiB, with `--partial-passes --duration 45s --rest-duration 0 --write-only-duration 3s`,
+so the figures include the jobs' start. Valkey ran with one shard as in `test/peers/compare.sh`, with all data in memory, and with `--duration 30s --stagger 5s`.
+
+| System | Thousand records per server CPU-second | Over Valkey | Thousand records/s a node | Worst node's write p99, ms | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Telwick, FIFO queue | 190; **500**; 499 | 1.6; **2.6**; 2.7 | 160; 325; 331 | **24.1**; 9.7; **11.1** | 207; 209; 204 |
+| Telwick, `--link-queue priority`, one run | **527** | **2.8** | 400 | 8.6 | 208 |
+| Valkey, FIFO queue | 116†; 189; 182 | | 90; 118; 117 | 3,146†; 235; 224 | 2,536; 2,520; 2,526 |
+
+The first pair ran while the host was slow: a write without scans took twice the usual CPU time. Pages took 73 to 75% of a FIFO link in the others, and 91% with the priority queue.
+They read 0.11 to 0.13 bytes from the disk for each delivered. `throughput --tls`, which is cached and on loopback, gave 1,391 and 1,465 thousand records per CPU-second at `64c694e`.
+
+**Missed targets:** the lead is below 3.3, and only one FIFO run of three is within 10 ms. `throughput --tls` is below the first release's 1.7 million.
+[The journal](unpaced-scans.md) has the profile.
+
+At `57c0e3e`, with a FIFO queue and a `night` run on the same guest's other CPUs, it gave 474, 401 and 454 thousand records per CPU-second at a p99 of **11.6, 12.5 and 10.9 ms**, and read 0.14 to 0.23 bytes for each delivered.
+
+### Night
+
+`SCENARIOS="night night2" SYSTEMS="telwick valkey valkey-sharded" test/peers/compare.sh DIRECTORY` paces 40 jobs with the client's defaults to 73,000 records/s a node, on cached data.
+These runs add `--write-only-duration 0 --settle-timeout 6s`. Valkey 9.1.0 has one shard, its better setup: one for each server gave 120,000 to 136,000 records per CPU-second.
+
+| Nodes; host | System | Thousand records per server CPU-second | Over Valkey | Worst node's write p99, ms |
+| --- | --- | --- | --- | --- |
+| One core; 8 vCPUs, alternating, at `0144539` | Telwick | 253; 260; 253 | **1.29; 1.36; 1.37** | 7.5; 7.3; 7.4 |
+| | Valkey | 196; 191; 184 | | 21; 25; 19 |
+| One core; 32 vCPUs, side by side, at `fbeaa95` | Telwick | 175†; 222; 187† | 1.09†; **1.35**; 1.21† | 8.8†; 7.9; 8.3† |
+| | Valkey | 160; 164; 155 | | 78; 40; 37 |
+| Two cores; the same | Telwick | 208†; 209; 163† | 1.25†; **1.24**; 0.99† | 8.0†; 7.9; 9.9† |
+| | Valkey | 166; 169; 165 | | 32; 27; 58 |
+
+The runs with † had 2 to 8% stolen. Peak RSS was 207 to 226 MiB for Telwick, and about 335 MiB for Valkey.
+
+**Missed target:** the lead on one-core nodes is below 1.45. On two cores the target is 1.2. [The journal](night-cost.md) has the profile and more runs.
