@@ -2,11 +2,13 @@ package logwrite
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -35,7 +37,7 @@ type disk struct {
 
 // mountDisk takes the arguments of mkfs -O and mount -o. It skips the test without root, FUSE or loop devices.
 func mountDisk(t *testing.T, features, mountOptions string) *disk {
-	testcluster.RequireTools(t, "mkfs.ext4", "mount", "umount")
+	testcluster.RequireTools(t, "mkfs.ext4", "losetup", "mount", "umount")
 	directory := t.TempDir()
 	imagePath, fusePath := filepath.Join(directory, "image"), filepath.Join(directory, "fuse")
 	d := &disk{mountPoint: filepath.Join(directory, "ext4")}
@@ -59,9 +61,15 @@ func mountDisk(t *testing.T, features, mountOptions string) *disk {
 	closeFUSEOnExec(t)
 	// The kernel releases the loop device some time after the file system.
 	t.Cleanup(func() { testcluster.WaitUntil(t, "FUSE is unmounted", func() bool { return server.Unmount() == nil }) })
-	if err := runCommand("mount", "-o", "loop,noinit_itable,"+mountOptions, filepath.Join(fusePath, "device"), d.mountPoint); err != nil {
-		t.Skipf("the kernel cannot mount a loop device: %v", err)
+	// Unlike this, mount -o loop queries every loop device, and hangs on one that a killed test has left.
+	output, err := exec.Command("losetup", "--find", "--show", filepath.Join(fusePath, "device")).CombinedOutput()
+	if err != nil {
+		t.Skipf("the kernel cannot attach a loop device: %v: %s", err, output)
 	}
+	device := strings.TrimSpace(string(output))
+	mountErr := runCommand("mount", "-o", "noinit_itable,"+mountOptions, device, d.mountPoint)
+	// A mounted device is detached after its unmount.
+	require.NoError(t, errors.Join(mountErr, runCommand("losetup", "--detach", device)))
 	t.Cleanup(func() {
 		d.flushDelay.Store(0)
 		require.NoError(t, runCommand("umount", "--lazy", d.mountPoint))
