@@ -53,6 +53,7 @@ var (
 	MaxMoves        = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
 	PurgeAfter      = define("purge-after", "24h", "the time within which deleted and overwritten values leave the disks", parseDuration)
 	ReadOnly        = define("read-only", "off", "whether puts and deletes are refused: on or off", parseSwitch)
+	Replicas        = define("replicas", "3", "the number of voters of each data partition: 3, or 5 to survive the loss of any two nodes", parseReplicaCount)
 	SplitSize       = define("split-size", "auto", "the size of keys and values above which a partition splits: a size or auto", parseSplitSize)
 
 	WriteLatencyTarget = define("write-latency-target", writepolicy.DefaultTarget.String(),
@@ -173,6 +174,14 @@ func parseFeatureLevel(text string) (feature.Level, error) {
 		return 0, errors.New("expected auto, or a level such as the one that `telwick cluster status` shows")
 	}
 	return feature.Level(level), nil
+}
+
+func parseReplicaCount(text string) (int, error) {
+	count, err := strconv.Atoi(text)
+	if err != nil || (count != 3 && count != 5) {
+		return 0, errors.New("expected 3 or 5")
+	}
+	return count, nil
 }
 
 func parseMoveCount(text string) (int, error) {
