@@ -269,6 +269,57 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
 }
 
+// FailureReason says why one mutation of an applied request has had no effect.
+type FailureReason int32
+
+const (
+	FailureReason_FAILURE_REASON_CONDITION FailureReason = 0
+	// The stored value of an add is no decimal 64-bit integer.
+	FailureReason_FAILURE_REASON_NOT_INTEGER FailureReason = 1
+	FailureReason_FAILURE_REASON_OVERFLOW    FailureReason = 2
+)
+
+// Enum value maps for FailureReason.
+var (
+	FailureReason_name = map[int32]string{
+		0: "FAILURE_REASON_CONDITION",
+		1: "FAILURE_REASON_NOT_INTEGER",
+		2: "FAILURE_REASON_OVERFLOW",
+	}
+	FailureReason_value = map[string]int32{
+		"FAILURE_REASON_CONDITION":   0,
+		"FAILURE_REASON_NOT_INTEGER": 1,
+		"FAILURE_REASON_OVERFLOW":    2,
+	}
+)
+
+func (x FailureReason) Enum() *FailureReason {
+	p := new(FailureReason)
+	*p = x
+	return p
+}
+
+func (x FailureReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FailureReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_pb_partition_proto_enumTypes[4].Descriptor()
+}
+
+func (FailureReason) Type() protoreflect.EnumType {
+	return &file_internal_protocol_pb_partition_proto_enumTypes[4]
+}
+
+func (x FailureReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FailureReason.Descriptor instead.
+func (FailureReason) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
+}
+
 // HeadVerdict says whether a partition still has the writes up to a head.
 type HeadVerdict int32
 
@@ -304,11 +355,11 @@ func (x HeadVerdict) String() string {
 }
 
 func (HeadVerdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_pb_partition_proto_enumTypes[4].Descriptor()
+	return file_internal_protocol_pb_partition_proto_enumTypes[5].Descriptor()
 }
 
 func (HeadVerdict) Type() protoreflect.EnumType {
-	return &file_internal_protocol_pb_partition_proto_enumTypes[4]
+	return &file_internal_protocol_pb_partition_proto_enumTypes[5]
 }
 
 func (x HeadVerdict) Number() protoreflect.EnumNumber {
@@ -317,7 +368,7 @@ func (x HeadVerdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeadVerdict.Descriptor instead.
 func (HeadVerdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 // ListingMode says whether a page may use the node's budget for listings. See PageRequest.MayBeListing.
@@ -356,11 +407,11 @@ func (x ListingMode) String() string {
 }
 
 func (ListingMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_pb_partition_proto_enumTypes[5].Descriptor()
+	return file_internal_protocol_pb_partition_proto_enumTypes[6].Descriptor()
 }
 
 func (ListingMode) Type() protoreflect.EnumType {
-	return &file_internal_protocol_pb_partition_proto_enumTypes[5]
+	return &file_internal_protocol_pb_partition_proto_enumTypes[6]
 }
 
 func (x ListingMode) Number() protoreflect.EnumNumber {
@@ -369,7 +420,7 @@ func (x ListingMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListingMode.Descriptor instead.
 func (ListingMode) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 type Member struct {
@@ -835,8 +886,10 @@ type Error struct {
 	IsGrantMissing bool `protobuf:"varint,75,opt,name=is_grant_missing,json=isGrantMissing,proto3" json:"is_grant_missing,omitempty"`
 	// With FAILED_PRECONDITION: the write had no effect, and can succeed with plain values.
 	IsTableUnusable bool `protobuf:"varint,105,opt,name=is_table_unusable,json=isTableUnusable,proto3" json:"is_table_unusable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With FAILED_PRECONDITION: the tag of an atomic request spans partitions, and no attempt has had or can have an effect.
+	IsNotAtomic   bool `protobuf:"varint,130,opt,name=is_not_atomic,json=isNotAtomic,proto3" json:"is_not_atomic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -946,6 +999,13 @@ func (x *Error) GetIsTableUnusable() bool {
 	return false
 }
 
+func (x *Error) GetIsNotAtomic() bool {
+	if x != nil {
+		return x.IsNotAtomic
+	}
+	return false
+}
+
 // NodeProcess is one process of a node, as another node knows it.
 type NodeProcess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1017,6 +1077,10 @@ type Mutation struct {
 	// The index in the request as first sent. Ordinals increase, and are below
 	// limits.MaxBatchMutations.
 	Ordinal uint32 `protobuf:"varint,6,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// The mutation is only a condition. From feature level 2.
+	CheckOnly bool `protobuf:"varint,7,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	// Adds this to a value that is a decimal integer, or absent for 0. From feature level 2.
+	Add *int64 `protobuf:"zigzag64,8,opt,name=add,proto3,oneof" json:"add,omitempty"`
 	// Unless it is 0, value holds codes of WriteRequest.table_id for this many bytes.
 	RawSize       uint32 `protobuf:"varint,105,opt,name=raw_size,json=rawSize,proto3" json:"raw_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1095,6 +1159,20 @@ func (x *Mutation) GetOrdinal() uint32 {
 	return 0
 }
 
+func (x *Mutation) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
+}
+
+func (x *Mutation) GetAdd() int64 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
 func (x *Mutation) GetRawSize() uint32 {
 	if x != nil {
 		return x.RawSize
@@ -1104,7 +1182,7 @@ func (x *Mutation) GetRawSize() uint32 {
 
 // WriteRequest applies mutations to one partition in order, atomically and at most once.
 // A retry keeps client_id, sequence, issued_at and each ordinal. After a split, the client divides
-// the mutations among the new owners and keeps those fields in every part.
+// the mutations among the new owners and keeps those fields in every part, unless is_atomic is set.
 type WriteRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1124,8 +1202,10 @@ type WriteRequest struct {
 	LockChange     *LockChange `protobuf:"bytes,10,opt,name=lock_change,json=lockChange,proto3" json:"lock_change,omitempty"`
 	// Keys of other parts of a divided request, which share its ID. A partition that owns one refuses this part,
 	// because it would take that part for a duplicate. The leader clears it too.
-	OtherPartKeys [][]byte      `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
-	GrantRequest  *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
+	OtherPartKeys [][]byte `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
+	// No mutation has an effect if one fails. They have distinct keys of one tag, and the owner of the first answers. From feature level 2.
+	IsAtomic     bool          `protobuf:"varint,12,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"`
+	GrantRequest *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
 	// Unless it is 0, only the leader that has issued this token, and not revoked it, proposes the request. The leader clears it too.
 	GrantToken uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
 	// An earlier attempt has waited for a cycle of the wrong leader or partition, so this one waits for none. The leader clears it too.
@@ -1247,6 +1327,13 @@ func (x *WriteRequest) GetOtherPartKeys() [][]byte {
 		return x.OtherPartKeys
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetIsAtomic() bool {
+	if x != nil {
+		return x.IsAtomic
+	}
+	return false
 }
 
 func (x *WriteRequest) GetGrantRequest() *GrantRequest {
@@ -1501,13 +1588,78 @@ func (x *Watermark) GetUptime() int64 {
 	return 0
 }
 
+// WriteDetails holds the results of a request beyond its versions and its failed ordinals. It is immutable. From feature level 2.
+type WriteDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each failed ordinal, or none if only conditions have failed.
+	FailureReasons []FailureReason `protobuf:"varint,1,rep,packed,name=failure_reasons,json=failureReasons,proto3,enum=telwick.internal.FailureReason" json:"failure_reasons,omitempty"`
+	// The applied adds, in increasing order, and the result of each.
+	SumOrdinals   []uint32 `protobuf:"varint,2,rep,packed,name=sum_ordinals,json=sumOrdinals,proto3" json:"sum_ordinals,omitempty"`
+	Sums          []int64  `protobuf:"zigzag64,3,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteDetails) Reset() {
+	*x = WriteDetails{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteDetails) ProtoMessage() {}
+
+func (x *WriteDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteDetails.ProtoReflect.Descriptor instead.
+func (*WriteDetails) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WriteDetails) GetFailureReasons() []FailureReason {
+	if x != nil {
+		return x.FailureReasons
+	}
+	return nil
+}
+
+func (x *WriteDetails) GetSumOrdinals() []uint32 {
+	if x != nil {
+		return x.SumOrdinals
+	}
+	return nil
+}
+
+func (x *WriteDetails) GetSums() []int64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied mutation has the version base_version + ordinal.
 	BaseVersion uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	// The mutations whose condition failed, which had no effect.
+	// The mutations that have failed, and had no effect, in increasing order.
 	FailedOrdinals []uint32   `protobuf:"varint,2,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
 	Watermark      *Watermark `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Absent if it would be empty.
+	Details *WriteDetails `protobuf:"bytes,4,opt,name=details,proto3" json:"details,omitempty"`
 	// The answer to a grant request.
 	GrantToken uint64 `protobuf:"fixed64,75,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
 	// The XXH3 of the symbols with which the client should encode values, or 0.
@@ -1518,7 +1670,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1682,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1695,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -1563,6 +1715,13 @@ func (x *WriteResponse) GetFailedOrdinals() []uint32 {
 func (x *WriteResponse) GetWatermark() *Watermark {
 	if x != nil {
 		return x.Watermark
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetDetails() *WriteDetails {
+	if x != nil {
+		return x.Details
 	}
 	return nil
 }
@@ -1599,7 +1758,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1770,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1783,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -1680,7 +1839,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1851,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1864,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -1737,7 +1896,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1908,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1921,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
@@ -1827,7 +1986,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1998,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +2011,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1978,7 +2137,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2149,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2162,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeRequest) GetClusterId() string {
@@ -2067,7 +2226,7 @@ type ChangeClaim struct {
 
 func (x *ChangeClaim) Reset() {
 	*x = ChangeClaim{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2238,7 @@ func (x *ChangeClaim) String() string {
 func (*ChangeClaim) ProtoMessage() {}
 
 func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2251,7 @@ func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
 func (*ChangeClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeClaim) GetProof() uint32 {
@@ -2127,7 +2286,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2298,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2311,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -2202,7 +2361,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2373,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2386,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -2339,7 +2498,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2510,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2523,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -2395,7 +2554,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2566,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2579,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -2454,7 +2613,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2625,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2638,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -2512,7 +2671,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2683,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2696,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -2581,7 +2740,7 @@ type ReadOnlyRequest struct {
 
 func (x *ReadOnlyRequest) Reset() {
 	*x = ReadOnlyRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2752,7 @@ func (x *ReadOnlyRequest) String() string {
 func (*ReadOnlyRequest) ProtoMessage() {}
 
 func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2765,7 @@ func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadOnlyRequest) GetPartitionId() uint64 {
@@ -2642,7 +2801,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2813,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2826,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -2700,7 +2859,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2871,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2884,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -2772,7 +2931,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2943,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2956,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -2932,7 +3091,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3103,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3116,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -3002,7 +3161,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3173,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3186,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -3066,7 +3225,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3237,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3250,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{32}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -3136,7 +3295,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xef\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x94\x04\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -3150,19 +3309,24 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vcut_failure\x18A \x01(\x0e2\x1c.telwick.internal.CutFailureR\n" +
 	"cutFailure\x12(\n" +
 	"\x10is_grant_missing\x18K \x01(\bR\x0eisGrantMissing\x12*\n" +
-	"\x11is_table_unusable\x18i \x01(\bR\x0fisTableUnusable\"l\n" +
+	"\x11is_table_unusable\x18i \x01(\bR\x0fisTableUnusable\x12#\n" +
+	"\ris_not_atomic\x18\x82\x01 \x01(\bR\visNotAtomic\"l\n" +
 	"\vNodeProcess\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_connected\x18\x03 \x01(\bR\visConnected\"\xe5\x01\n" +
+	"\fis_connected\x18\x03 \x01(\bR\visConnected\"\xa3\x02\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\x12\x19\n" +
-	"\braw_size\x18i \x01(\rR\arawSize\"\xca\x05\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\a \x01(\bR\tcheckOnly\x12\x15\n" +
+	"\x03add\x18\b \x01(\x12H\x00R\x03add\x88\x01\x01\x12\x19\n" +
+	"\braw_size\x18i \x01(\rR\arawSizeB\x06\n" +
+	"\x04_add\"\xe7\x05\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -3176,7 +3340,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vlock_change\x18\n" +
 	" \x01(\v2\x1c.telwick.internal.LockChangeR\n" +
 	"lockChange\x12&\n" +
-	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12C\n" +
+	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12\x1b\n" +
+	"\tis_atomic\x18\f \x01(\bR\bisAtomic\x12C\n" +
 	"\rgrant_request\x18K \x01(\v2\x1e.telwick.internal.GrantRequestR\fgrantRequest\x12\x1f\n" +
 	"\vgrant_token\x18L \x01(\x06R\n" +
 	"grantToken\x12#\n" +
@@ -3203,11 +3368,16 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
 	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
-	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xe7\x01\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\"\x8f\x01\n" +
+	"\fWriteDetails\x12H\n" +
+	"\x0ffailure_reasons\x18\x01 \x03(\x0e2\x1f.telwick.internal.FailureReasonR\x0efailureReasons\x12!\n" +
+	"\fsum_ordinals\x18\x02 \x03(\rR\vsumOrdinals\x12\x12\n" +
+	"\x04sums\x18\x03 \x03(\x12R\x04sums\"\xa1\x02\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
-	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1f\n" +
+	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x128\n" +
+	"\adetails\x18\x04 \x01(\v2\x1e.telwick.internal.WriteDetailsR\adetails\x12\x1f\n" +
 	"\vgrant_token\x18K \x01(\x06R\n" +
 	"grantToken\x12.\n" +
 	"\x13shared_table_digest\x18i \x01(\x06R\x11sharedTableDigest\"\xdc\x01\n" +
@@ -3368,7 +3538,11 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x15\n" +
-	"\x11CONDITION_VERSION\x10\x02*Z\n" +
+	"\x11CONDITION_VERSION\x10\x02*j\n" +
+	"\rFailureReason\x12\x1c\n" +
+	"\x18FAILURE_REASON_CONDITION\x10\x00\x12\x1e\n" +
+	"\x1aFAILURE_REASON_NOT_INTEGER\x10\x01\x12\x1b\n" +
+	"\x17FAILURE_REASON_OVERFLOW\x10\x02*Z\n" +
 	"\vHeadVerdict\x12\x18\n" +
 	"\x14HEAD_VERDICT_UNKNOWN\x10\x00\x12\x1a\n" +
 	"\x16HEAD_VERDICT_CONTAINED\x10\x01\x12\x15\n" +
@@ -3390,91 +3564,95 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_partition_proto_rawDescData
 }
 
-var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Quorum)(0),                   // 1: telwick.internal.Quorum
 	(Code)(0),                     // 2: telwick.internal.Code
 	(Condition)(0),                // 3: telwick.internal.Condition
-	(HeadVerdict)(0),              // 4: telwick.internal.HeadVerdict
-	(ListingMode)(0),              // 5: telwick.internal.ListingMode
-	(*Member)(nil),                // 6: telwick.internal.Member
-	(*Descriptor)(nil),            // 7: telwick.internal.Descriptor
-	(*FailedCheck)(nil),           // 8: telwick.internal.FailedCheck
-	(*RecoveryRecord)(nil),        // 9: telwick.internal.RecoveryRecord
-	(*Move)(nil),                  // 10: telwick.internal.Move
-	(*Route)(nil),                 // 11: telwick.internal.Route
-	(*Error)(nil),                 // 12: telwick.internal.Error
-	(*NodeProcess)(nil),           // 13: telwick.internal.NodeProcess
-	(*Mutation)(nil),              // 14: telwick.internal.Mutation
-	(*WriteRequest)(nil),          // 15: telwick.internal.WriteRequest
-	(*Run)(nil),                   // 16: telwick.internal.Run
-	(*Watermark)(nil),             // 17: telwick.internal.Watermark
-	(*WriteResponse)(nil),         // 18: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 19: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 20: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 21: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 22: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 23: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 24: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 25: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 26: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 27: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 28: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 29: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 30: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 31: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 32: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 33: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 34: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 35: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 36: telwick.internal.CheckResponse
-	(*Empty)(nil),                 // 37: telwick.internal.Empty
-	(CutFailure)(0),               // 38: telwick.internal.CutFailure
-	(*LockChange)(nil),            // 39: telwick.internal.LockChange
-	(*GrantRequest)(nil),          // 40: telwick.internal.GrantRequest
-	(*WriteLock)(nil),             // 41: telwick.internal.WriteLock
+	(FailureReason)(0),            // 4: telwick.internal.FailureReason
+	(HeadVerdict)(0),              // 5: telwick.internal.HeadVerdict
+	(ListingMode)(0),              // 6: telwick.internal.ListingMode
+	(*Member)(nil),                // 7: telwick.internal.Member
+	(*Descriptor)(nil),            // 8: telwick.internal.Descriptor
+	(*FailedCheck)(nil),           // 9: telwick.internal.FailedCheck
+	(*RecoveryRecord)(nil),        // 10: telwick.internal.RecoveryRecord
+	(*Move)(nil),                  // 11: telwick.internal.Move
+	(*Route)(nil),                 // 12: telwick.internal.Route
+	(*Error)(nil),                 // 13: telwick.internal.Error
+	(*NodeProcess)(nil),           // 14: telwick.internal.NodeProcess
+	(*Mutation)(nil),              // 15: telwick.internal.Mutation
+	(*WriteRequest)(nil),          // 16: telwick.internal.WriteRequest
+	(*Run)(nil),                   // 17: telwick.internal.Run
+	(*Watermark)(nil),             // 18: telwick.internal.Watermark
+	(*WriteDetails)(nil),          // 19: telwick.internal.WriteDetails
+	(*WriteResponse)(nil),         // 20: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 21: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 22: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 23: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 24: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 25: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 26: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 27: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 28: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 29: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 30: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 31: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 32: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 33: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 34: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 35: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 36: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 37: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 38: telwick.internal.CheckResponse
+	(*Empty)(nil),                 // 39: telwick.internal.Empty
+	(CutFailure)(0),               // 40: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 41: telwick.internal.LockChange
+	(*GrantRequest)(nil),          // 42: telwick.internal.GrantRequest
+	(*WriteLock)(nil),             // 43: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
-	6,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
-	10, // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
-	9,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
-	8,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
+	7,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
+	11, // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
+	10, // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
+	9,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
 	1,  // 5: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
-	7,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
+	8,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
 	2,  // 7: telwick.internal.Error.code:type_name -> telwick.internal.Code
-	11, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
-	13, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	38, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	12, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
+	14, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
+	40, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
 	3,  // 11: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	14, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	16, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	39, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	40, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
-	17, // 16: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	20, // 17: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	17, // 18: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	41, // 19: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	4,  // 20: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	25, // 21: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	23, // 22: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	5,  // 23: telwick.internal.PageRequest.listing_mode:type_name -> telwick.internal.ListingMode
-	12, // 24: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	11, // 25: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	17, // 26: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	27, // 27: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	24, // 28: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	11, // 29: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	11, // 30: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	11, // 31: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	35, // 32: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	17, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	41, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	42, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
+	4,  // 16: telwick.internal.WriteDetails.failure_reasons:type_name -> telwick.internal.FailureReason
+	18, // 17: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	19, // 18: telwick.internal.WriteResponse.details:type_name -> telwick.internal.WriteDetails
+	22, // 19: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	18, // 20: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	43, // 21: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	5,  // 22: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	27, // 23: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	25, // 24: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	6,  // 25: telwick.internal.PageRequest.listing_mode:type_name -> telwick.internal.ListingMode
+	13, // 26: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	12, // 27: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	18, // 28: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	29, // 29: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	26, // 30: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	12, // 31: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	12, // 32: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	12, // 33: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	37, // 34: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3485,13 +3663,14 @@ func file_internal_protocol_pb_partition_proto_init() {
 	file_internal_protocol_pb_cut_proto_init()
 	file_internal_protocol_pb_grant_proto_init()
 	file_internal_protocol_pb_lock_proto_init()
+	file_internal_protocol_pb_partition_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   32,
+			NumEnums:      7,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

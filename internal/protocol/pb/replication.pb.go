@@ -401,6 +401,7 @@ type RequestRecord struct {
 	IssuedAt       int64                  `protobuf:"varint,3,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	BaseVersion    uint64                 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	FailedOrdinals []uint32               `protobuf:"varint,5,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
+	Details        *WriteDetails          `protobuf:"bytes,6,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -466,6 +467,13 @@ func (x *RequestRecord) GetBaseVersion() uint64 {
 func (x *RequestRecord) GetFailedOrdinals() []uint32 {
 	if x != nil {
 		return x.FailedOrdinals
+	}
+	return nil
+}
+
+func (x *RequestRecord) GetDetails() *WriteDetails {
+	if x != nil {
+		return x.Details
 	}
 	return nil
 }
@@ -1680,13 +1688,14 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\revicted_count\x18\x05 \x01(\x04R\fevictedCount\x12%\n" +
 	"\x0eeviction_floor\x18\x06 \x01(\x03R\revictionFloor\x12\x1d\n" +
 	"\n" +
-	"check_time\x18\x0f \x01(\x03R\tcheckTime\"\xb1\x01\n" +
+	"check_time\x18\x0f \x01(\x03R\tcheckTime\"\xeb\x01\n" +
 	"\rRequestRecord\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tissued_at\x18\x03 \x01(\x03R\bissuedAt\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12'\n" +
-	"\x0ffailed_ordinals\x18\x05 \x03(\rR\x0efailedOrdinals\"I\n" +
+	"\x0ffailed_ordinals\x18\x05 \x03(\rR\x0efailedOrdinals\x128\n" +
+	"\adetails\x18\x06 \x01(\v2\x1e.telwick.internal.WriteDetailsR\adetails\"I\n" +
 	"\fRequestChunk\x129\n" +
 	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xa3\x03\n" +
 	"\fReplicaState\x12:\n" +
@@ -1818,15 +1827,16 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*ReadOnlyRequest)(nil),   // 22: telwick.internal.ReadOnlyRequest
 	(*FailedCheck)(nil),       // 23: telwick.internal.FailedCheck
 	(*SharedTable)(nil),       // 24: telwick.internal.SharedTable
-	(*Descriptor)(nil),        // 25: telwick.internal.Descriptor
-	(*WriteLock)(nil),         // 26: telwick.internal.WriteLock
-	(*Empty)(nil),             // 27: telwick.internal.Empty
-	(*Route)(nil),             // 28: telwick.internal.Route
-	(*StampRequest)(nil),      // 29: telwick.internal.StampRequest
-	(*StampResponse)(nil),     // 30: telwick.internal.StampResponse
-	(*HealthReport)(nil),      // 31: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 32: telwick.internal.Stamp
-	(*Error)(nil),             // 33: telwick.internal.Error
+	(*WriteDetails)(nil),      // 25: telwick.internal.WriteDetails
+	(*Descriptor)(nil),        // 26: telwick.internal.Descriptor
+	(*WriteLock)(nil),         // 27: telwick.internal.WriteLock
+	(*Empty)(nil),             // 28: telwick.internal.Empty
+	(*Route)(nil),             // 29: telwick.internal.Route
+	(*StampRequest)(nil),      // 30: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 31: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 32: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 33: telwick.internal.Stamp
+	(*Error)(nil),             // 34: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	21, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
@@ -1834,38 +1844,39 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	22, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
 	23, // 3: telwick.internal.Command.failed_check:type_name -> telwick.internal.FailedCheck
 	24, // 4: telwick.internal.Command.shared_table:type_name -> telwick.internal.SharedTable
-	4,  // 5: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	25, // 6: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
-	3,  // 7: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
-	4,  // 8: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	11, // 9: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
-	26, // 10: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
-	9,  // 11: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
-	24, // 12: telwick.internal.ReplicaState.shared_table:type_name -> telwick.internal.SharedTable
-	6,  // 13: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
-	7,  // 14: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
-	10, // 15: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
-	12, // 16: telwick.internal.History.branches:type_name -> telwick.internal.Branch
-	14, // 17: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
-	27, // 18: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	28, // 19: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	0,  // 20: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	29, // 21: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
-	30, // 22: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	27, // 23: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
-	31, // 24: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	10, // 25: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	12, // 26: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
-	25, // 27: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	32, // 28: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 29: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	33, // 30: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 31: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 5: telwick.internal.RequestRecord.details:type_name -> telwick.internal.WriteDetails
+	4,  // 6: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
+	26, // 7: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	3,  // 8: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
+	4,  // 9: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
+	11, // 10: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
+	27, // 11: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
+	9,  // 12: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
+	24, // 13: telwick.internal.ReplicaState.shared_table:type_name -> telwick.internal.SharedTable
+	6,  // 14: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
+	7,  // 15: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
+	10, // 16: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
+	12, // 17: telwick.internal.History.branches:type_name -> telwick.internal.Branch
+	14, // 18: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
+	28, // 19: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	29, // 20: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 21: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	30, // 22: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	31, // 23: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	28, // 24: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
+	32, // 25: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	10, // 26: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
+	12, // 27: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
+	26, // 28: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	33, // 29: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 30: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	34, // 31: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 32: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
