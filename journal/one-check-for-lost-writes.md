@@ -51,6 +51,17 @@ So one voter suffices. If that voter lacks the write and the other two are resto
 (`TestVoterThatLacksALostWriteIsAWitnessOfAnUnavailablePartition`). The same holds for a voter whose memory was restored, which is as if paused, and for an idle one whose restored disk equals its present one.
 These are cases of the fault model. The scan has seen none of the lost writes, and returns what a scan that started after the restore would.
 
+**A third counterexample.** A voter that was added after the restore had been up since the start, and passed for a witness (`TestVoterThatIsAddedAfterARestoreIsNoWitness`).
+
+| Option | Result |
+| --- | --- |
+| Store the voters at the start | A history has no room for them |
+| Count a voter only from its promotion | Three moves of a partition, as in a drain, would fail a scan although no machine had rebooted |
+| A snapshot carries its sender's uptime | The recipient must store it beside the replicated state, and splits must copy it |
+| **The promotion records the moment of the new voter's uptime from which its leader was a witness** | Chosen. Splits and routes carry the descriptor anyway. It costs one round trip in each move |
+
+The new voter inherits only from the leader. If that has just rebooted, and the move removes the last voter that has not, the scan fails without a loss.
+
 ## Other choices
 
 - **Formats.** A history can go from a new gateway to one of 0.3.0, which refuses anything that it cannot encode again. So witnesses travel as heads with version 0, and in the unused end of the page token.
@@ -70,7 +81,6 @@ These are cases of the fault model. The scan has seen none of the lost writes, a
 ## Costs and limits
 
 - A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
-- Any node is still a witness for a partition with a voter of 0.3.0. That voter reports no uptime, so its restart, which must fail no call of an upgrade, and its restore give the same replies. So it is for a partition that a recovery has just reduced to fewer than three voters. A voter that was added after the restore counts too.
-  That is an open bug, since the voters at the start would tell the two histories apart. A stored history has no room for them, so a snapshot would have to carry its sender's uptime.
+- Any node is still a witness for a partition with a voter of 0.3.0. That voter reports no uptime, so its restart, which must fail no call of an upgrade, and its restore give the same replies. So it is for a partition that a recovery has just reduced to fewer than three voters.
 - A gateway of 0.3.0 ignores witnesses. While one still runs, it passes an incomplete history of a new gateway unless one of its heads is lost.
 - An idle node writes one small file every 5 s.

@@ -140,12 +140,12 @@ func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, int
 	listCandidates := func() []*pb.NodeRecord {
 		pending = c.divideByVoters(intervals)
 		return slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
-			return !slices.ContainsFunc(pending, func(part unwitnessedPart) bool { return part.hasVoterOn(node.Id) })
+			return !slices.ContainsFunc(pending, func(part unwitnessedPart) bool { return part.findVoterOn(node.Id) != nil })
 		})
 	}
 	err = c.searchUptimes(ctx, listCandidates, func(uptime nodeUptime) bool {
 		if _, isCovered := uptime.locateStart(start); isCovered {
-			pending = slices.DeleteFunc(pending, func(part unwitnessedPart) bool { return part.hasVoterOn(uptime.nodeID) })
+			pending = slices.DeleteFunc(pending, func(part unwitnessedPart) bool { return part.hasWitness(uptime, start) })
 		}
 		return len(pending) == 0
 	})
@@ -164,8 +164,15 @@ type unwitnessedPart struct {
 	voters   []*pb.Member
 }
 
-func (p unwitnessedPart) hasVoterOn(nodeID uint64) bool {
-	return slices.ContainsFunc(p.voters, func(voter *pb.Member) bool { return voter.NodeId == nodeID })
+func (p unwitnessedPart) findVoterOn(nodeID uint64) *pb.Member {
+	return (&pb.Descriptor{Members: p.voters}).FindMemberOnNode(nodeID)
+}
+
+// hasWitness reports whether the node of uptime, which covers start, has a voter that has been a witness since then.
+func (p unwitnessedPart) hasWitness(uptime nodeUptime, start watermark.Start) bool {
+	voter := p.findVoterOn(uptime.nodeID)
+	duration := voter.LimitUptime(uptime.id, uptime.duration)
+	return voter != nil && (duration == uptime.duration || start.Follows(computeMaxBootTime(int64(duration))))
 }
 
 // divideByVoters omits a partition that a recovery has just rebuilt, since its route no longer names the nodes that had its writes.

@@ -128,7 +128,12 @@ func findUnreportedRestore(isReported []bool) error {
 }
 
 func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
-	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true})))
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}))
+}
+
+// The leader, which has not rebooted, is the only witness until it is replaced.
+func TestVoterThatReplacesAWitnessIsAWitness(t *testing.T) {
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}))
 }
 
 // Every node is as if the put had never been sent, and two machines had rebooted. The readers have not seen the put.

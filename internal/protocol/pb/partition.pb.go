@@ -430,7 +430,10 @@ type Member struct {
 	NodeId    uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Role      Role   `protobuf:"varint,3,opt,name=role,proto3,enum=telwick.internal.Role" json:"role,omitempty"`
 	// A release up to 0.3.0 has recorded the forced loss of the node as a recovery.
-	IsForcedLost  bool `protobuf:"varint,4,opt,name=is_forced_lost,json=isForcedLost,proto3" json:"is_forced_lost,omitempty"`
+	IsForcedLost bool `protobuf:"varint,4,opt,name=is_forced_lost,json=isForcedLost,proto3" json:"is_forced_lost,omitempty"`
+	// The moment of its node's uptime before which the voter is no witness of the partition: the uptime's ID plus
+	// milliseconds. 0, or a moment of an earlier uptime, excludes nothing. From feature level 2.
+	UptimeBound   uint64 `protobuf:"fixed64,5,opt,name=uptime_bound,json=uptimeBound,proto3" json:"uptime_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +494,13 @@ func (x *Member) GetIsForcedLost() bool {
 		return x.IsForcedLost
 	}
 	return false
+}
+
+func (x *Member) GetUptimeBound() uint64 {
+	if x != nil {
+		return x.UptimeBound
+	}
+	return 0
 }
 
 // Descriptor is the only authority on what a partition owns. A descriptor in circulation is
@@ -3257,13 +3267,14 @@ var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a internal/protocol/pb/grant.proto\x1a\x1finternal/protocol/pb/lock.proto\"\x92\x01\n" +
+	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a internal/protocol/pb/grant.proto\x1a\x1finternal/protocol/pb/lock.proto\"\xb5\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\x12$\n" +
-	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xeb\x03\n" +
+	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\x12!\n" +
+	"\fuptime_bound\x18\x05 \x01(\x06R\vuptimeBound\"\xeb\x03\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +

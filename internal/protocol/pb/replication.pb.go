@@ -977,6 +977,8 @@ type ReplicaControl struct {
 	//	*ReplicaControl_StampRequest
 	//	*ReplicaControl_StampResponse
 	//	*ReplicaControl_Fork
+	//	*ReplicaControl_WitnessedTime
+	//	*ReplicaControl_UptimeBound
 	Kind         isReplicaControl_Kind `protobuf_oneof:"kind"`
 	HealthReport *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	// With removal: the partition's splits. The recipient applies those in its log before it deletes its data.
@@ -1098,6 +1100,24 @@ func (x *ReplicaControl) GetFork() *Empty {
 	return nil
 }
 
+func (x *ReplicaControl) GetWitnessedTime() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_WitnessedTime); ok {
+			return x.WitnessedTime
+		}
+	}
+	return 0
+}
+
+func (x *ReplicaControl) GetUptimeBound() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_UptimeBound); ok {
+			return x.UptimeBound
+		}
+	}
+	return 0
+}
+
 func (x *ReplicaControl) GetHealthReport() *HealthReport {
 	if x != nil {
 		return x.HealthReport
@@ -1168,6 +1188,15 @@ type ReplicaControl_Fork struct {
 	Fork *Empty `protobuf:"bytes,45,opt,name=fork,proto3,oneof"`
 }
 
+type ReplicaControl_WitnessedTime struct {
+	// The nanoseconds for which the leader has been a witness. The added replica answers with its Member.uptime_bound.
+	WitnessedTime int64 `protobuf:"varint,46,opt,name=witnessed_time,json=witnessedTime,proto3,oneof"`
+}
+
+type ReplicaControl_UptimeBound struct {
+	UptimeBound uint64 `protobuf:"fixed64,47,opt,name=uptime_bound,json=uptimeBound,proto3,oneof"`
+}
+
 func (*ReplicaControl_FenceProbeNonce) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_FenceAnswer) isReplicaControl_Kind() {}
@@ -1183,6 +1212,10 @@ func (*ReplicaControl_StampRequest) isReplicaControl_Kind() {}
 func (*ReplicaControl_StampResponse) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_Fork) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_WitnessedTime) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_UptimeBound) isReplicaControl_Kind() {}
 
 type FenceAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1728,7 +1761,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
 	"\rstart_version\x18- \x01(\x04R\fstartVersion\x12\x1b\n" +
-	"\tend_index\x18. \x01(\x04R\bendIndex\"\xe2\x05\n" +
+	"\tend_index\x18. \x01(\x04R\bendIndex\"\xb0\x06\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +
@@ -1737,7 +1770,9 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12E\n" +
 	"\rstamp_request\x18\x0e \x01(\v2\x1e.telwick.internal.StampRequestH\x00R\fstampRequest\x12H\n" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12-\n" +
-	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12C\n" +
+	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12'\n" +
+	"\x0ewitnessed_time\x18. \x01(\x03H\x00R\rwitnessedTime\x12#\n" +
+	"\fuptime_bound\x18/ \x01(\x06H\x00R\vuptimeBound\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplits\x12C\n" +
 	"\x10removal_branches\x18_ \x03(\v2\x18.telwick.internal.BranchR\x0fremovalBranches\x12%\n" +
@@ -1898,6 +1933,8 @@ func file_internal_protocol_pb_replication_proto_init() {
 		(*ReplicaControl_StampRequest)(nil),
 		(*ReplicaControl_StampResponse)(nil),
 		(*ReplicaControl_Fork)(nil),
+		(*ReplicaControl_WitnessedTime)(nil),
+		(*ReplicaControl_UptimeBound)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

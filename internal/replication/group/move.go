@@ -74,7 +74,9 @@ func (g *Group) advanceMove() {
 	case stepWait:
 	case stepEnterJoint:
 		g.effects.addEvent(PromotionProposed)
-		g.proposeDescriptor(statemachine.EnterJoint(descriptor))
+		joint := statemachine.EnterJoint(descriptor)
+		joint.FindMember(joint.Move.AddedReplicaId).UptimeBound = g.move.witnessBound.value
+		g.proposeDescriptor(joint)
 	case stepRollBack:
 		learner := descriptor.FindMember(descriptor.Move.AddedReplicaId)
 		g.logger.Warn("rolling back a move", "node", learner.NodeId, "is_silent", status.isSilent, "is_disk_full", g.move.hasFullLearnerDisk())
@@ -102,7 +104,8 @@ func (g *Group) getMoveStatus() moveStatus {
 	status.isBehind = removed != nil && g.move.isBehind(matchIndex)
 	status.isSilent, status.isRemovedSilent = g.isSilent(added), removed != nil && g.isSilent(removed)
 	if status.stage == statemachine.StageCatchingUp {
-		status.canPromote = isCaughtUp && remote.hasPassedFence && remote.hasStoredEvidence && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor))
+		status.canPromote = isCaughtUp && remote.hasPassedFence && remote.hasStoredEvidence && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor)) &&
+			g.hasWitnessBound(added)
 		status.isProgressing = remote.isSendingSnapshot || (!isCaughtUp && matchIndex > remote.tickMatchIndex)
 		status.isAwaitingDownVoter = (matchIndex > 0 || remote.hasSentFenceProbe) && !remote.hasPassedFence && g.hasDownVoter()
 		status.isLost = g.environment.Directory.IsLost(added.NodeId)

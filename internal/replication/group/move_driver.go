@@ -56,6 +56,7 @@ type moveDriver struct {
 	isLearnerFenced bool
 	// isLearnerOutdated is true if the added replica's node cannot enforce read-only.
 	isLearnerOutdated bool
+	witnessBound      witnessBound
 }
 
 // moveStatus is what the leader observes about a move.
