@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,4 +95,17 @@ func TestOpenLoopCountsTheOperationsThatAStalledStoreKeptUnsent(t *testing.T) {
 	})
 	assert.Greater(t, unsent.Count(), int64(30_000))
 	assert.GreaterOrEqual(t, unsent.GetPercentile(100), 45.0)
+}
+
+func TestOpenLoopLeavesProcessorsBesideItsSleepingSchedules(t *testing.T) {
+	const scheduleCount = 7
+	initialCount := runtime.GOMAXPROCS(0)
+	stop, cancel := context.WithCancel(t.Context())
+	var processorCount atomic.Int64
+	RunOpenLoop(stop, scheduleCount*ratePerSchedule, func(time.Time) {
+		processorCount.Store(int64(runtime.GOMAXPROCS(0)))
+		cancel()
+	})
+	assert.EqualValues(t, initialCount+scheduleCount, processorCount.Load())
+	assert.Equal(t, initialCount, runtime.GOMAXPROCS(0))
 }

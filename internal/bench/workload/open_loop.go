@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -25,12 +26,24 @@ const (
 func RunOpenLoop(stop context.Context, rate float64, operate func(scheduled time.Time)) Histogram {
 	// A sum of independent Poisson processes is one.
 	scheduleCount := min(math.Ceil(rate/ratePerSchedule), maxScheduleCount)
+	addProcessors(int(scheduleCount))
+	defer addProcessors(-int(scheduleCount))
 	loop := &openLoop{stop: stop, scheduleRate: rate / scheduleCount, operate: operate, slots: semaphore.NewWeighted(maxInFlight)}
 	for range int(scheduleCount) {
 		loop.startAfter(time.Now())
 	}
 	loop.group.Wait()
 	return loop.unsent
+}
+
+var processorMutex sync.Mutex
+
+// addProcessors changes GOMAXPROCS by count. A schedule holds a processor while it sleeps in a system call. With
+// as many schedules as processors, none would be free to poll the network for the replies.
+func addProcessors(count int) {
+	processorMutex.Lock()
+	defer processorMutex.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + count)
 }
 
 type openLoop struct {
