@@ -10,4 +10,7 @@
 //	go test ./test/benchmarks -bench IdleReplicas -benchtime 1x -replicas 3000
 //	go test ./test/benchmarks -bench Recovery -benchtime 1x -recovery-nodes 100
 //	go test ./test/benchmarks -bench WriteLatencyBesideScans -benchtime 1x
+//	TMPDIR=/dev/shm go test ./test/benchmarks -bench ClientFleet -benchtime 1x
+//	TMPDIR=/dev/shm go test ./test/benchmarks -bench ControllerOutage -benchtime 1x -outage-nodes 400
+//	go test ./test/benchmarks -bench ZoneLossOnFullDisks -benchtime 1x
 package benchmarks

@@ -58,6 +58,8 @@ func (c *cluster) measureMoves(name string, change func(), countRemaining func(*
 	controller, start := c.Nodes()[controllerID-1:controllerID], time.Now()
 	var maxPercentage float64
 	var remainingCount int
+	// firstMoveTime is that of the last sample before any move, since the repair of a zone starts after a delay.
+	firstMoveTime, maxRemainingCount := start, 0
 	total := c.measureCPU(controller, func() {
 		change()
 		for isFirst := true; isFirst || (remainingCount > 0 && time.Since(start) < *maxMoveTime); isFirst = false {
@@ -66,11 +68,28 @@ func (c *cluster) measureMoves(name string, change func(), countRemaining func(*
 			remainingCount, maxPercentage = countRemaining(status), max(maxPercentage, percentage)
 			fmt.Fprintf(os.Stderr, "%s after %.0f s: %d moves remain, %d in progress, %d partitions unavailable; controller at %.1f%% of a core\n",
 				name, time.Since(start).Seconds(), remainingCount, status.MovingPartitionCount, status.UnavailablePartitionCount, percentage)
+			if status.MovingPartitionCount == 0 && remainingCount >= maxRemainingCount {
+				firstMoveTime, maxRemainingCount = time.Now(), remainingCount
+			}
+			c.describeUnavailablePartitions(status)
 			require.Equal(c.b, controllerID, status.SystemPartition.Leader, "the controller moved during the measurement")
 		}
 	})
 	c.report(name+"-s", time.Since(start).Seconds())
+	c.report(name+"-since-first-move-s", time.Since(firstMoveTime).Seconds())
 	c.report(name+"-remaining-moves", float64(remainingCount))
 	c.report(name+"-controller-mean-%core", total[0])
 	c.report(name+"-controller-max-%core", maxPercentage)
+}
+
+// describeUnavailablePartitions prints what status has of each, and the same from a second status.
+func (c *cluster) describeUnavailablePartitions(status *admin.Status) {
+	if status.UnavailablePartitionCount == 0 {
+		return
+	}
+	for _, partition := range slices.Concat(status.Partitions, c.getStatus().Partitions) {
+		if slices.Contains(status.UnavailablePartitionIDs, partition.ID) {
+			fmt.Fprintf(os.Stderr, "  partition %d: epoch %d, leader %d, voters %v, move %v\n", partition.ID, partition.Epoch, partition.Leader, partition.Replicas, partition.Move)
+		}
+	}
 }
