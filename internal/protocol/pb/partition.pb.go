@@ -889,8 +889,9 @@ type Error struct {
 	LostNodeId uint64 `protobuf:"varint,6,opt,name=lost_node_id,json=lostNodeId,proto3" json:"lost_node_id,omitempty"`
 	// With UNAVAILABLE: the process that has superseded the caller under its node ID.
 	LaterProcess *NodeProcess `protobuf:"bytes,15,opt,name=later_process,json=laterProcess,proto3" json:"later_process,omitempty"`
-	// With PERMISSION_DENIED: the mutations whose keys a copy has locked.
+	// With PERMISSION_DENIED: the mutations whose keys a copy has locked, or with is_held are under a legal hold.
 	LockedOrdinals []uint32   `protobuf:"varint,16,rep,packed,name=locked_ordinals,json=lockedOrdinals,proto3" json:"locked_ordinals,omitempty"`
+	IsHeld         bool       `protobuf:"varint,140,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	CutFailure     CutFailure `protobuf:"varint,65,opt,name=cut_failure,json=cutFailure,proto3,enum=telwick.internal.CutFailure" json:"cut_failure,omitempty"`
 	// With FAILED_PRECONDITION: the leader does not know WriteRequest.grant_token.
 	IsGrantMissing bool `protobuf:"varint,75,opt,name=is_grant_missing,json=isGrantMissing,proto3" json:"is_grant_missing,omitempty"`
@@ -986,6 +987,13 @@ func (x *Error) GetLockedOrdinals() []uint32 {
 		return x.LockedOrdinals
 	}
 	return nil
+}
+
+func (x *Error) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
 }
 
 func (x *Error) GetCutFailure() CutFailure {
@@ -1201,7 +1209,7 @@ type WriteRequest struct {
 	// Unix milliseconds. It only orders eviction from the deduplication table.
 	IssuedAt  int64       `protobuf:"varint,4,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	Mutations []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// A request has mutations, a run, a lock change or a grant request.
+	// A request has mutations, a run, a lock change, a hold change or a grant request.
 	Run *Run `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	// The client's next write waits for this one. The leader clears it before the request enters the log.
 	IsSequential bool `protobuf:"varint,7,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
@@ -1215,6 +1223,7 @@ type WriteRequest struct {
 	OtherPartKeys [][]byte `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
 	// No mutation has an effect if one fails. They have distinct keys of one tag, and the owner of the first answers. From feature level 2.
 	IsAtomic     bool          `protobuf:"varint,12,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"`
+	HoldChange   *HoldChange   `protobuf:"bytes,140,opt,name=hold_change,json=holdChange,proto3" json:"hold_change,omitempty"`
 	GrantRequest *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
 	// Unless it is 0, only the leader that has issued this token, and not revoked it, proposes the request. The leader clears it too.
 	GrantToken uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
@@ -1344,6 +1353,13 @@ func (x *WriteRequest) GetIsAtomic() bool {
 		return x.IsAtomic
 	}
 	return false
+}
+
+func (x *WriteRequest) GetHoldChange() *HoldChange {
+	if x != nil {
+		return x.HoldChange
+	}
+	return nil
 }
 
 func (x *WriteRequest) GetGrantRequest() *GrantRequest {
@@ -1962,6 +1978,58 @@ func (x *GetResponse) GetHeadVerdict() HeadVerdict {
 	return HeadVerdict_HEAD_VERDICT_UNKNOWN
 }
 
+type ListHoldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *HoldPage              `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Watermark     *Watermark             `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListHoldsResponse) GetPage() *HoldPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 // PageRequest asks any replica of the partition that owns `from` for one page.
 type PageRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1996,7 +2064,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2076,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2089,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -2147,7 +2215,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2227,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2240,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeRequest) GetClusterId() string {
@@ -2236,7 +2304,7 @@ type ChangeClaim struct {
 
 func (x *ChangeClaim) Reset() {
 	*x = ChangeClaim{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2316,7 @@ func (x *ChangeClaim) String() string {
 func (*ChangeClaim) ProtoMessage() {}
 
 func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2329,7 @@ func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
 func (*ChangeClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeClaim) GetProof() uint32 {
@@ -2296,7 +2364,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2376,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2389,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -2371,7 +2439,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2451,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2464,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -2508,7 +2576,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2588,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2601,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -2564,7 +2632,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2644,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2657,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -2623,7 +2691,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2703,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2716,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -2681,7 +2749,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2761,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2774,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -2750,7 +2818,7 @@ type ReadOnlyRequest struct {
 
 func (x *ReadOnlyRequest) Reset() {
 	*x = ReadOnlyRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2830,7 @@ func (x *ReadOnlyRequest) String() string {
 func (*ReadOnlyRequest) ProtoMessage() {}
 
 func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2843,7 @@ func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadOnlyRequest) GetPartitionId() uint64 {
@@ -2811,7 +2879,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2891,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2904,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -2869,7 +2937,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2949,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2962,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -2931,6 +2999,8 @@ type ReplicaReport struct {
 	LaggingNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// The name of a job that holds a lock in the partition, or "".
 	LockedBy string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
+	// The legal holds that start in the partition.
+	HoldCount uint64 `protobuf:"varint,140,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
 	// From a leader whose log lacks a committed descriptor, and which serves nothing.
 	HasOutdatedLog bool `protobuf:"varint,51,opt,name=has_outdated_log,json=hasOutdatedLog,proto3" json:"has_outdated_log,omitempty"`
 	// In a StatusReport: the replica has stopped because its partition has two histories. Only route and applied_index are set.
@@ -2941,7 +3011,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3023,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3036,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -3074,6 +3144,13 @@ func (x *ReplicaReport) GetLockedBy() string {
 	return ""
 }
 
+func (x *ReplicaReport) GetHoldCount() uint64 {
+	if x != nil {
+		return x.HoldCount
+	}
+	return 0
+}
+
 func (x *ReplicaReport) GetHasOutdatedLog() bool {
 	if x != nil {
 		return x.HasOutdatedLog
@@ -3101,7 +3178,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3190,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3203,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -3171,7 +3248,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3260,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3273,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -3235,7 +3312,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3324,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,14 +3337,14 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{33}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a internal/protocol/pb/grant.proto\x1a\x1finternal/protocol/pb/lock.proto\"\xb5\x01\n" +
+	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a internal/protocol/pb/grant.proto\x1a\x1finternal/protocol/pb/hold.proto\x1a\x1finternal/protocol/pb/lock.proto\"\xb5\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -3306,7 +3383,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x94\x04\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xae\x04\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -3316,7 +3393,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\flost_node_id\x18\x06 \x01(\x04R\n" +
 	"lostNodeId\x12B\n" +
 	"\rlater_process\x18\x0f \x01(\v2\x1d.telwick.internal.NodeProcessR\flaterProcess\x12'\n" +
-	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\x12=\n" +
+	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\x12\x18\n" +
+	"\ais_held\x18\x8c\x01 \x01(\bR\x06isHeld\x12=\n" +
 	"\vcut_failure\x18A \x01(\x0e2\x1c.telwick.internal.CutFailureR\n" +
 	"cutFailure\x12(\n" +
 	"\x10is_grant_missing\x18K \x01(\bR\x0eisGrantMissing\x12*\n" +
@@ -3337,7 +3415,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"check_only\x18\a \x01(\bR\tcheckOnly\x12\x15\n" +
 	"\x03add\x18\b \x01(\x12H\x00R\x03add\x88\x01\x01\x12\x19\n" +
 	"\braw_size\x18i \x01(\rR\arawSizeB\x06\n" +
-	"\x04_add\"\xe7\x05\n" +
+	"\x04_add\"\xa7\x06\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -3352,7 +3430,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	" \x01(\v2\x1c.telwick.internal.LockChangeR\n" +
 	"lockChange\x12&\n" +
 	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12\x1b\n" +
-	"\tis_atomic\x18\f \x01(\bR\bisAtomic\x12C\n" +
+	"\tis_atomic\x18\f \x01(\bR\bisAtomic\x12>\n" +
+	"\vhold_change\x18\x8c\x01 \x01(\v2\x1c.telwick.internal.HoldChangeR\n" +
+	"holdChange\x12C\n" +
 	"\rgrant_request\x18K \x01(\v2\x1e.telwick.internal.GrantRequestR\fgrantRequest\x12\x1f\n" +
 	"\vgrant_token\x18L \x01(\x06R\n" +
 	"grantToken\x12#\n" +
@@ -3408,7 +3488,10 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x121\n" +
 	"\x05locks\x18\x03 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x12@\n" +
-	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xc3\x04\n" +
+	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"~\n" +
+	"\x11ListHoldsResponse\x12.\n" +
+	"\x04page\x18\x01 \x01(\v2\x1a.telwick.internal.HoldPageR\x04page\x129\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xc3\x04\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -3487,7 +3570,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vis_optional\x18s \x01(\bR\n" +
 	"isOptional\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xa1\x05\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xc1\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -3506,7 +3589,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bhas_size\x18\v \x01(\bR\ahasSize\x126\n" +
 	"\x18is_node_at_replica_limit\x18\x1e \x01(\bR\x14isNodeAtReplicaLimit\x12(\n" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\x12\x1b\n" +
-	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x12(\n" +
+	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x12\x1e\n" +
+	"\n" +
+	"hold_count\x18\x8c\x01 \x01(\x04R\tholdCount\x12(\n" +
 	"\x10has_outdated_log\x183 \x01(\bR\x0ehasOutdatedLog\x12'\n" +
 	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradictedJ\x04\b(\x10)J\x04\b-\x10.J\x04\b/\x100\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
@@ -3576,7 +3661,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Quorum)(0),                   // 1: telwick.internal.Quorum
@@ -3602,26 +3687,29 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 21: telwick.internal.GetRequest
 	(*GetResult)(nil),             // 22: telwick.internal.GetResult
 	(*GetResponse)(nil),           // 23: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 24: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 25: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 26: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 27: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 28: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 29: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 30: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 31: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 32: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 33: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 34: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 35: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 36: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 37: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 38: telwick.internal.CheckResponse
-	(*Empty)(nil),                 // 39: telwick.internal.Empty
-	(CutFailure)(0),               // 40: telwick.internal.CutFailure
-	(*LockChange)(nil),            // 41: telwick.internal.LockChange
-	(*GrantRequest)(nil),          // 42: telwick.internal.GrantRequest
-	(*WriteLock)(nil),             // 43: telwick.internal.WriteLock
+	(*ListHoldsResponse)(nil),     // 24: telwick.internal.ListHoldsResponse
+	(*PageRequest)(nil),           // 25: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 26: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 27: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 28: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 29: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 30: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 31: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 32: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 33: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 34: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 35: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 36: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 37: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 38: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 39: telwick.internal.CheckResponse
+	(*Empty)(nil),                 // 40: telwick.internal.Empty
+	(CutFailure)(0),               // 41: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 42: telwick.internal.LockChange
+	(*HoldChange)(nil),            // 43: telwick.internal.HoldChange
+	(*GrantRequest)(nil),          // 44: telwick.internal.GrantRequest
+	(*WriteLock)(nil),             // 45: telwick.internal.WriteLock
+	(*HoldPage)(nil),              // 46: telwick.internal.HoldPage
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -3634,36 +3722,39 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	2,  // 7: telwick.internal.Error.code:type_name -> telwick.internal.Code
 	12, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
 	14, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	40, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	41, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
 	3,  // 11: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
 	15, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
 	17, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	41, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	42, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
-	4,  // 16: telwick.internal.WriteDetails.failure_reasons:type_name -> telwick.internal.FailureReason
-	18, // 17: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	19, // 18: telwick.internal.WriteResponse.details:type_name -> telwick.internal.WriteDetails
-	22, // 19: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	18, // 20: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	43, // 21: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	5,  // 22: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	27, // 23: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	25, // 24: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	6,  // 25: telwick.internal.PageRequest.listing_mode:type_name -> telwick.internal.ListingMode
-	13, // 26: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	12, // 27: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	18, // 28: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	29, // 29: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	26, // 30: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	12, // 31: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	12, // 32: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	12, // 33: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	37, // 34: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	42, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	43, // 15: telwick.internal.WriteRequest.hold_change:type_name -> telwick.internal.HoldChange
+	44, // 16: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
+	4,  // 17: telwick.internal.WriteDetails.failure_reasons:type_name -> telwick.internal.FailureReason
+	18, // 18: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	19, // 19: telwick.internal.WriteResponse.details:type_name -> telwick.internal.WriteDetails
+	22, // 20: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	18, // 21: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	45, // 22: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	5,  // 23: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	46, // 24: telwick.internal.ListHoldsResponse.page:type_name -> telwick.internal.HoldPage
+	18, // 25: telwick.internal.ListHoldsResponse.watermark:type_name -> telwick.internal.Watermark
+	28, // 26: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	26, // 27: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	6,  // 28: telwick.internal.PageRequest.listing_mode:type_name -> telwick.internal.ListingMode
+	13, // 29: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	12, // 30: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	18, // 31: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	30, // 32: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	27, // 33: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	12, // 34: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	12, // 35: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	12, // 36: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	38, // 37: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3673,6 +3764,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 	}
 	file_internal_protocol_pb_cut_proto_init()
 	file_internal_protocol_pb_grant_proto_init()
+	file_internal_protocol_pb_hold_proto_init()
 	file_internal_protocol_pb_lock_proto_init()
 	file_internal_protocol_pb_partition_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
@@ -3681,7 +3773,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -525,14 +525,16 @@ func (x *RequestChunk) GetRecords() []*RequestRecord {
 
 // ReplicaState is the replicated state of a partition, without its records.
 type ReplicaState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Applied       *AppliedState          `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Requests      []*RequestRecord       `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
-	History       *History               `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
-	Locks         []*WriteLock           `protobuf:"bytes,5,rep,name=locks,proto3" json:"locks,omitempty"`
-	Splits        *SplitEntries          `protobuf:"bytes,6,opt,name=splits,proto3" json:"splits,omitempty"`
-	SharedTable   *SharedTable           `protobuf:"bytes,105,opt,name=shared_table,json=sharedTable,proto3" json:"shared_table,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Applied   *AppliedState          `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Requests  []*RequestRecord       `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	History   *History               `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	Locks     []*WriteLock           `protobuf:"bytes,5,rep,name=locks,proto3" json:"locks,omitempty"`
+	Splits    *SplitEntries          `protobuf:"bytes,6,opt,name=splits,proto3" json:"splits,omitempty"`
+	// The chunks of a hold.Table. From feature level 2.
+	HoldChunks    [][]byte     `protobuf:"bytes,140,rep,name=hold_chunks,json=holdChunks,proto3" json:"hold_chunks,omitempty"`
+	SharedTable   *SharedTable `protobuf:"bytes,105,opt,name=shared_table,json=sharedTable,proto3" json:"shared_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *ReplicaState) GetLocks() []*WriteLock {
 func (x *ReplicaState) GetSplits() *SplitEntries {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetHoldChunks() [][]byte {
+	if x != nil {
+		return x.HoldChunks
 	}
 	return nil
 }
@@ -1335,9 +1344,11 @@ type SnapshotHeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ReplicaState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// About the disk space that the records take, or 0 if unknown.
-	StoredSize    uint64 `protobuf:"varint,2,opt,name=stored_size,json=storedSize,proto3" json:"stored_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredSize uint64 `protobuf:"varint,2,opt,name=stored_size,json=storedSize,proto3" json:"stored_size,omitempty"`
+	// The number of HoldChunk messages that follow. They replace state.hold_chunks, which can exceed a frame.
+	HoldChunkCount uint32 `protobuf:"varint,140,opt,name=hold_chunk_count,json=holdChunkCount,proto3" json:"hold_chunk_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1380,6 +1391,13 @@ func (x *SnapshotHeader) GetState() *ReplicaState {
 func (x *SnapshotHeader) GetStoredSize() uint64 {
 	if x != nil {
 		return x.StoredSize
+	}
+	return 0
+}
+
+func (x *SnapshotHeader) GetHoldChunkCount() uint32 {
+	if x != nil {
+		return x.HoldChunkCount
 	}
 	return 0
 }
@@ -1730,14 +1748,16 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0ffailed_ordinals\x18\x05 \x03(\rR\x0efailedOrdinals\x128\n" +
 	"\adetails\x18\x06 \x01(\v2\x1e.telwick.internal.WriteDetailsR\adetails\"I\n" +
 	"\fRequestChunk\x129\n" +
-	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xa3\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xc5\x03\n" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
 	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x19.telwick.internal.HistoryR\ahistory\x121\n" +
 	"\x05locks\x18\x05 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x126\n" +
-	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\x12@\n" +
+	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\x12 \n" +
+	"\vhold_chunks\x18\x8c\x01 \x03(\fR\n" +
+	"holdChunks\x12@\n" +
 	"\fshared_table\x18i \x01(\v2\x1d.telwick.internal.SharedTableR\vsharedTable\"\x8f\x01\n" +
 	"\fRetainedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -1790,11 +1810,12 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"is_removed\x18\b \x01(\bR\tisRemoved\x12!\n" +
 	"\fapplied_term\x18\t \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\n" +
-	" \x01(\x04R\fappliedIndexJ\x04\b\a\x10\b\"g\n" +
+	" \x01(\x04R\fappliedIndexJ\x04\b\a\x10\b\"\x92\x01\n" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\x12\x1f\n" +
 	"\vstored_size\x18\x02 \x01(\x04R\n" +
-	"storedSize\"E\n" +
+	"storedSize\x12)\n" +
+	"\x10hold_chunk_count\x18\x8c\x01 \x01(\rR\x0eholdChunkCount\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
 	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\xc7\x01\n" +
 	"\rSnapshotReply\x12-\n" +
