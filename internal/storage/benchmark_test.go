@@ -60,6 +60,15 @@ func BenchmarkReads(b *testing.B) {
 		}
 	})
 	benchmarkPages(b, engine)
+	for _, text := range []string{`"legal_hold":true`, `"id":1`, `"legal_hold":false`} {
+		b.Run("Contains/"+text, func(b *testing.B) {
+			for b.Loop() {
+				_, err := scanPages(b, engine, position.All(), PageOptions{Contains: []byte(text)})
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/benchmarkRecordCount, "ns/examined")
+		})
+	}
 }
 
 // BenchmarkAgedPages has 1/8 of the records in deltas, so that nearly every block needs a splice.

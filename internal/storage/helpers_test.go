@@ -70,7 +70,7 @@ func (m model) listPositions() []position.Position {
 func (m model) selectRecords(interval position.Interval, options PageOptions) []page.Record {
 	var records []page.Record
 	for _, at := range m.listPositions() {
-		if record := m[at]; interval.Contains(at) && bytes.HasPrefix(record.Key, options.Prefix) {
+		if record := m[at]; interval.Contains(at) && bytes.HasPrefix(record.Key, options.Prefix) && bytes.Contains(record.Value, options.Contains) {
 			if options.KeysOnly {
 				record.Value = nil
 			}

@@ -154,6 +154,9 @@ func (m *engineMachine) Scan(t *rapid.T) {
 
 		IsLocal: rapid.Bool().Draw(t, "isLocal"),
 	}
+	if rapid.IntRange(0, 4).Draw(t, "hasFilter") == 4 {
+		options.Contains = []byte(rapid.SampledFrom([]string{`"flash":true`, `"visibility":"public","legal_hold":false`, "\x02\x02\x02\x02"}).Draw(t, "contains"))
+	}
 	if rapid.Bool().Draw(t, "knowsSymbols") {
 		options.KnownCodes = map[symbols.ID]symbols.Set{}
 	}

@@ -21,6 +21,8 @@ const (
 	// ones included.
 	maxPageRows      = 4096
 	maxPageWorkBytes = 2 << 20
+	// filterWorkFactor multiplies both for a background page with Contains, which skips a row in a fraction of the time of sending it.
+	filterWorkFactor = 4
 	// A page of fewer records, or of fewer blocks' bytes, is decoded on the server: whole blocks
 	// would leave it much shorter than its limit.
 	minBlockPageRecords = 256
@@ -29,7 +31,9 @@ const (
 
 // PageOptions selects and bounds the records of a page.
 type PageOptions struct {
-	Prefix   []byte
+	Prefix []byte
+	// Contains, unless it is empty, selects the records whose values contain it. ReadChanges ignores it.
+	Contains []byte
 	KeysOnly bool
 	// ValueDigests replaces each value with its digest, unless KeysOnly is set.
 	ValueDigests bool
@@ -80,8 +84,12 @@ func (u *pageUsage) exceedsSize(options *PageOptions) bool {
 	return u.recordCount > options.MaxRecords || u.recordBytes > options.MaxBytes || u.wireBytes > page.TargetBodySize
 }
 
-func (u *pageUsage) exceedsWork() bool {
-	return u.rowCount > maxPageRows || u.workBytes > maxPageWorkBytes
+func (u *pageUsage) exceedsWork(options *PageOptions) bool {
+	factor := 1
+	if len(options.Contains) > 0 && !options.IsForeground {
+		factor = filterWorkFactor
+	}
+	return u.rowCount > factor*maxPageRows || u.workBytes > int64(factor)*maxPageWorkBytes
 }
 
 // ReadPage returns the live records, and nothing else, in [start, next), where start is the start of the span and
@@ -123,7 +131,7 @@ type pageBuilder struct {
 }
 
 func (b *pageBuilder) canSendBlocks() bool {
-	return b.segment.file != nil && (b.options.KeysOnly || !b.options.ValueDigests) && len(b.options.Prefix) == 0 &&
+	return b.segment.file != nil && (b.options.KeysOnly || !b.options.ValueDigests) && len(b.options.Prefix) == 0 && len(b.options.Contains) == 0 &&
 		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.reader.sizes.Block
 }
 
@@ -132,6 +140,8 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 	c := b.view.openCursor(b.interval)
 	c.keepsEncoded = true
 	defer c.close()
+	filter := valueFilter{text: b.options.Contains}
+	defer filter.release()
 	var usage pageUsage
 	var previous block.Row
 	readRow := c.next
@@ -146,9 +156,14 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 		usage.addWork(row)
 		isSelected := row.Version != 0 && bytes.HasPrefix(row.Key, b.options.Prefix)
 		if isSelected {
+			if isSelected, err = filter.isSelected(c, row); err != nil {
+				return next, err
+			}
+		}
+		if isSelected {
 			usage.addRecord(row.Key, b.getSentValueSize(row))
 		}
-		if (usage.recordCount > 1 && usage.exceedsSize(&b.options)) || (usage.rowCount > 1 && usage.exceedsWork()) {
+		if (usage.recordCount > 1 && usage.exceedsSize(&b.options)) || (usage.rowCount > 1 && usage.exceedsWork(&b.options)) {
 			return position.FindSeparator(previous.Position(), row.Position()), nil
 		}
 		if isSelected {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/internal/storage/deltastore"
@@ -36,6 +37,8 @@ type source interface {
 	next() (*block.Row, error)
 	// loadValue sets the value of the last row.
 	loadValue() error
+	// getCodes returns the stored value of row, which is the last one, and its table, or a nil table if that value is not encoded.
+	getCodes(row *block.Row) ([]byte, *symbols.Table, error)
 }
 
 // deltaSource yields the rows of one delta.
@@ -63,6 +66,10 @@ func (s *deltaSource) next() (*block.Row, error) {
 }
 
 func (s *deltaSource) loadValue() error { return s.wrapError(s.rows.DecodeValue()) }
+
+func (s *deltaSource) getCodes(row *block.Row) ([]byte, *symbols.Table, error) {
+	return row.Value, row.Table, nil
+}
 
 func (s *deltaSource) wrapError(err error) error {
 	if err == nil {
@@ -159,6 +166,20 @@ func (s *blockSource) loadValue() error {
 	err := s.reader.DecodeValues()
 	s.hasValues = err == nil
 	return s.wrapError(err)
+}
+
+func (s *blockSource) getCodes(row *block.Row) ([]byte, *symbols.Table, error) {
+	decoder := s.reader.GetDecoder()
+	if decoder.Header().Kind != block.KindSymbols {
+		return nil, nil, nil
+	}
+	if err := s.checkValues(); err != nil {
+		return nil, nil, err
+	}
+	if stored := decoder.GetStoredValue(s.nextIndex - 1); len(stored) != row.ValueSize {
+		return stored, decoder.Table, nil
+	}
+	return nil, nil, nil
 }
 
 func (s *blockSource) wrapError(err error) error {

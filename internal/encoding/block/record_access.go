@@ -37,6 +37,9 @@ func (d *Decoder) DecodeRecord(index int, data []byte) (*Row, error) {
 
 // DecodeSymbolValue fills in the value of Rows()[index]. It requires a symbol block, DecodeKeys and CheckValues.
 func (d *Decoder) DecodeSymbolValue(index int) error {
+	if d.rows[index].Value != nil {
+		return nil
+	}
 	return d.decodeSymbolValues(d.rows[index:index+1], index)
 }
 

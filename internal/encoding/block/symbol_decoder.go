@@ -92,7 +92,8 @@ func (d *Decoder) getStoredKey(index int) []byte {
 	return d.storedKeys[d.entries[index].keyOffset:d.entries[index+1].offset]
 }
 
-func (d *Decoder) getStoredValue(index int) []byte {
+// GetStoredValue returns the value of a record of a symbol block, which is encoded unless it has its raw size. It requires CheckValues.
+func (d *Decoder) GetStoredValue(index int) []byte {
 	return d.storedValues[d.entries[index].valueOffset:d.entries[index+1].valueOffset]
 }
 
@@ -137,7 +138,7 @@ func (d *Decoder) decodeSymbolValues(rows []Row, first int) error {
 	raw := d.allocate(int(d.entries[first+len(rows)].rawValueOffset - d.entries[first].rawValueOffset))
 	for i := range rows {
 		raw = raw[len(raw) : len(raw)+rows[i].ValueSize]
-		if !d.decodeString(raw, d.getStoredValue(first+i)) {
+		if !d.decodeString(raw, d.GetStoredValue(first+i)) {
 			return newSymbolError(first + i)
 		}
 		rows[i].Value = slices.Clip(raw)
@@ -149,7 +150,7 @@ func (d *Decoder) decodeSymbolValues(rows []Row, first int) error {
 func (d *Decoder) markSymbols(usage *symbols.Usage, first, limit int) {
 	d.markKeySymbols(usage, first, limit)
 	for i := first; i < limit; i++ {
-		markStored(usage, d.getStoredValue(i), int(d.entries[i+1].rawValueOffset-d.entries[i].rawValueOffset))
+		markStored(usage, d.GetStoredValue(i), int(d.entries[i+1].rawValueOffset-d.entries[i].rawValueOffset))
 	}
 }
 
