@@ -2058,8 +2058,10 @@ type PageRequest struct {
 	// Unless it is 0, the node sends a header with is_queued this often while the page waits behind others.
 	NoticeIntervalMs uint32      `protobuf:"varint,110,opt,name=notice_interval_ms,json=noticeIntervalMs,proto3" json:"notice_interval_ms,omitempty"`
 	ListingMode      ListingMode `protobuf:"varint,111,opt,name=listing_mode,json=listingMode,proto3,enum=telwick.internal.ListingMode" json:"listing_mode,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless it is empty, selects the records whose values contain it. From feature level 2.
+	Contains      []byte `protobuf:"bytes,16,opt,name=contains,proto3" json:"contains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -2195,6 +2197,13 @@ func (x *PageRequest) GetListingMode() ListingMode {
 		return x.ListingMode
 	}
 	return ListingMode_LISTING_MODE_UNSPECIFIED
+}
+
+func (x *PageRequest) GetContains() []byte {
+	if x != nil {
+		return x.Contains
+	}
+	return nil
 }
 
 // ChangeRequest holds the watermark of a page's interval. See kvclient.ChangeOptions.
@@ -3491,7 +3500,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"~\n" +
 	"\x11ListHoldsResponse\x12.\n" +
 	"\x04page\x18\x01 \x01(\v2\x1a.telwick.internal.HoldPageR\x04page\x129\n" +
-	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xc3\x04\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xdf\x04\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -3508,7 +3517,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\x12\x15\n" +
 	"\x06cut_id\x18A \x01(\x06R\x05cutId\x12,\n" +
 	"\x12notice_interval_ms\x18n \x01(\rR\x10noticeIntervalMs\x12@\n" +
-	"\flisting_mode\x18o \x01(\x0e2\x1d.telwick.internal.ListingModeR\vlistingModeJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
+	"\flisting_mode\x18o \x01(\x0e2\x1d.telwick.internal.ListingModeR\vlistingMode\x12\x1a\n" +
+	"\bcontains\x18\x10 \x01(\fR\bcontainsJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
