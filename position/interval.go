@@ -81,10 +81,18 @@ func ParseSegment(text string) (Interval, error) {
 	return Segment(index, count), nil
 }
 
+// OfHash returns the interval of all keys with hash.
+func OfHash(hash uint64) Interval {
+	if hash == math.MaxUint64 {
+		return Interval{Start: Position{hash: hash}, End: End()}
+	}
+	return Interval{Start: Position{hash: hash}, End: Position{hash: hash + 1}}
+}
+
 // OfPrefix returns the smallest interval known to hold every key that starts with prefix: a part
 // of one hash if prefix contains a whole tag, and otherwise the whole order.
 func OfPrefix(prefix []byte) Interval {
-	if _, ok := findTag(prefix); !ok {
+	if _, ok := FindTag(prefix); !ok {
 		return All()
 	}
 	// The tag's closing brace is below 0xff, so a byte remains to increment.

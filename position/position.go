@@ -41,14 +41,14 @@ func OfKey(key []byte) Position { return New(HashKey(key), key) }
 
 // HashKey returns the XXH3-64 hash of the tag of key, or of the whole key if it has no tag.
 func HashKey(key []byte) uint64 {
-	if tag, ok := findTag(key); ok {
+	if tag, ok := FindTag(key); ok {
 		return xxh3.Hash(tag)
 	}
 	return xxh3.Hash(key)
 }
 
-// findTag returns the non-empty bytes between a leading '{' and the first '}'.
-func findTag(key []byte) ([]byte, bool) {
+// FindTag returns the non-empty bytes between a leading '{' and the first '}'.
+func FindTag(key []byte) ([]byte, bool) {
 	if len(key) == 0 || key[0] != '{' {
 		return nil, false
 	}
@@ -57,6 +57,15 @@ func findTag(key []byte) ([]byte, bool) {
 		return nil, false
 	}
 	return key[1:closeIndex], true
+}
+
+// FindDividedTag returns the tag of which keys can lie on both sides of the bound p.
+func (p Position) FindDividedTag() ([]byte, bool) {
+	tag, ok := FindTag([]byte(p.key))
+	if !ok || len(p.key) == len(tag)+len("{}") || xxh3.Hash(tag) != p.hash {
+		return nil, false
+	}
+	return tag, true
 }
 
 // Hash returns the hash component. For End it is the largest hash.

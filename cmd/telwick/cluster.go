@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -83,6 +84,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		describeSystemPartition(status.SystemPartition))
 	rows = append(rows, describeWriteAccess(status)...)
 	rows = append(rows, describeCuts(status)...)
+	rows = append(rows, describeDividedTags(status.DividedTags)...)
 	if len(status.UnavailablePartitionIDs) > 0 {
 		rows = append(rows, "IDs of unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
 	}
@@ -246,4 +248,19 @@ func printCheckReport(output io.Writer, report *admin.CheckReport) error {
 	appendChecks(report.Incomplete, "was not fully compared")
 	return printTable(output, append(rows, fmt.Sprintf("checked %d partitions with %d records: %d differ, %d incomplete",
 		report.PartitionCount, report.RecordCount, len(report.Differences), len(report.Incomplete))))
+}
+
+func describeDividedTags(tags []admin.DividedTag) []string {
+	const maxListedTags = 8
+	if len(tags) == 0 {
+		return nil
+	}
+	var names []string
+	for _, divided := range tags[:min(len(tags), maxListedTags)] {
+		names = append(names, strconv.Quote("{"+divided.Tag+"}"))
+	}
+	if len(tags) > maxListedTags {
+		names = append(names, fmt.Sprintf("and %d more that --json lists", len(tags)-maxListedTags))
+	}
+	return []string{"Tags that span partitions, and so refuse atomic batches: " + strings.Join(names, ", ")}
 }

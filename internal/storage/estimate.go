@@ -102,6 +102,22 @@ func (v *View) measureSize(interval position.Interval) (total int64, err error) 
 	return total, err
 }
 
+// HasSize reports whether the live records in interval have at least minSize key and value bytes. Unlike
+// EstimateSize it is exact, and reads up to that many bytes.
+func (v *View) HasSize(interval position.Interval, minSize int64) (bool, error) {
+	errReached := errors.New("size reached")
+	err := v.visitSizes(interval, func(_ *block.Row, size int64) error {
+		if minSize -= size; minSize <= 0 {
+			return errReached
+		}
+		return nil
+	})
+	if errors.Is(err, errReached) {
+		return true, nil
+	}
+	return false, err
+}
+
 // FindMedian returns a bound inside the span that divides its bytes about evenly. It reports
 // false if a small span holds fewer than two records.
 func (v *View) FindMedian() (median position.Position, isFound bool, err error) {

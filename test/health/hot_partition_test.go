@@ -19,6 +19,7 @@ func TestHotPartitionSplitsOnlyIfBothSidesStayBusy(t *testing.T) {
 	const batchSize, valueSize, maxKeyCount = 100, 100, 100_000
 	c := &cluster{t: t, Cluster: testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1})}
 	c.setSetting("split-size", "16MiB")
+	c.setSetting("max-atomic-tag-size", "1MiB")
 	c.setSetting("balancer", "on")
 	ticker := time.NewTicker(20 * time.Millisecond)
 	defer ticker.Stop()

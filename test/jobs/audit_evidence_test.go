@@ -27,7 +27,9 @@ func TestAuditReportsDestroyedEvidenceWithItsCases(t *testing.T) {
 		"Case,key,prefix,Note\n17,,{u}/,\n18,{u}/replaced,,\"say \"\"no\"\"\"\n19,{u}/replaced,,\n,plain,,\n20,,{none},\n")
 	operator := admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: jobtest.Timeout})
 	defer operator.Close()
-	partition := (&testcluster.Cluster{Cluster: cluster.Cluster, Admin: operator}).LocatePartition(t, "{u}/intact")
+	view := &testcluster.Cluster{Cluster: cluster.Cluster, Admin: operator}
+	view.AllowDividedTags(t)
+	partition := view.LocatePartition(t, "{u}/intact")
 	cluster.Run(t, 0, "partition", "split", fmt.Sprint(partition.ID)) // A split is no rewrite.
 	assert.Equal(t, jobtest.RecordMap{"{none}": "unmatched_hold"}, jobtest.ParseLines(t, cluster.Run(t, 1, "audit", "--holds", holds, "--baseline", baselines[0]).Stdout))
 

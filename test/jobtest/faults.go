@@ -38,6 +38,7 @@ func StartFaults(t *testing.T, cluster *TestCluster, hasWrites bool) *FaultInjec
 	ctx, cancel := context.WithCancel(t.Context())
 	f := &FaultInjector{cluster: cluster, cancel: cancel, admin: admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: 10 * time.Second})}
 	t.Cleanup(f.Stop)
+	(&testcluster.Cluster{Cluster: cluster.Cluster, Admin: f.admin}).AllowDividedTags(t)
 	repeat := func(interval time.Duration, step func(context.Context)) {
 		f.tasks.Go(func() {
 			for ; ctx.Err() == nil; _ = wakeup.Sleep(ctx, interval) {

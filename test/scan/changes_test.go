@@ -107,6 +107,7 @@ func TestChangeScansThroughGateways(t *testing.T) {
 			t.Parallel()
 			const partitionCount = 3
 			cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: partitionCount, ExtraArguments: []string{"--memory", "256MiB"}})
+			cluster.AllowDividedTags(t)
 			keys, makeValue := testcluster.MakeKeys(prefix, 300), func(int) []byte { return nil }
 			cluster.PutKeys(t, append(testcluster.MakeKeys("other/", 50), keys...), makeValue)
 			f := &gatewayFollower{read: read, nodes: cluster.Nodes(), prefix: prefix, watermarks: []string{""}}

@@ -25,7 +25,9 @@ func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 // startCluster gives the nodes the least memory, so that small tests reach flushes and admission limits.
 func startCluster(t *testing.T, nodeCount, partitionCount int) *testcluster.Cluster {
 	t.Helper()
-	return testcluster.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: partitionCount, ExtraArguments: []string{"--memory", "256MiB"}})
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: partitionCount, ExtraArguments: []string{"--memory", "256MiB"}})
+	cluster.AllowDividedTags(t)
+	return cluster
 }
 
 func makeSmallValue(int) []byte { return []byte("value") }

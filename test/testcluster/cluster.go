@@ -17,6 +17,9 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/setting"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 // Timeout bounds every wait. It is not a speed target.
@@ -158,5 +161,19 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// AllowDividedTags lets splits put bounds between keys with equal hashes. It returns once every node has the setting.
+func (c *Cluster) AllowDividedTags(t testing.TB) {
+	t.Helper()
+	require.NoError(t, c.Admin.SetSetting(t.Context(), setting.MaxAtomicTagSize.Name, "0"))
+	pool := wire.NewPool(&wire.Dialer{})
+	defer pool.Close()
+	for _, endpoint := range c.Endpoints() {
+		WaitUntil(t, "the node has the setting", func() bool {
+			directory, _ := wire.MethodDirectory.Call(t.Context(), pool, wire.Target{Address: endpoint}, &pb.DirectoryRequest{})
+			return directory.GetSettings()[setting.MaxAtomicTagSize.Name] == "0"
+		})
 	}
 }

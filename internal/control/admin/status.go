@@ -58,6 +58,8 @@ type Status struct {
 	// Recoveries holds every action of an operator that may have lost acknowledged writes.
 	Recoveries []loss.Recovery   `json:"recoveries"`
 	Jobs       []jobregistry.Job `json:"jobs"`
+	// DividedTags holds the tags that span partitions, in position order. Their atomic batches fail.
+	DividedTags []DividedTag `json:"divided_tags"`
 	// Cuts is oldest first.
 	Cuts []CutStatus `json:"cuts"`
 	// Partitions is what ListPartitions would have returned at the same time.

@@ -227,6 +227,7 @@ func (s *statusCollection) summarize() *Status {
 	status.AtRiskPartitionIDs, status.AbandonedPartitionIDs = s.listAtRiskPartitionIDs(status), s.listAbandonedPartitionIDs(status)
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table)
+	status.DividedTags = listDividedTags(status.Partitions)
 	status.Problems = s.findProblems(status)
 	return status
 }

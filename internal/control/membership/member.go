@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -310,6 +311,15 @@ func (m *Member) FindRoutes(interval position.Interval) []*pb.Route {
 
 // GetRoute returns the newest known route of a partition, or nil.
 func (m *Member) GetRoute(partitionID uint64) *pb.Route { return m.relay.Table.GetRoute(partitionID) }
+
+// GetMaxAtomicTagSize returns the setting max-atomic-tag-size. A node that lacks the directory divides no tag,
+// since that cannot be undone.
+func (m *Member) GetMaxAtomicTagSize() int64 {
+	if m.relay.Table.GetVersion() == 0 {
+		return math.MaxInt64
+	}
+	return setting.MaxAtomicTagSize.Get(m.relay.Table)
+}
 
 // GetSplitSize returns the setting split-size.
 func (m *Member) GetSplitSize() int64 { return setting.SplitSize.Get(m.relay.Table) }

@@ -46,8 +46,10 @@ var (
 			"only for disks that are never restored", parseOptionalDuration)
 	Balancer = define("balancer", "on", "whether replicas and leaders are rebalanced and busy partitions split: on or off; repair continues when off",
 		parseSwitch)
-	CheckInterval   = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
-	DeadAfter       = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
+	CheckInterval    = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
+	DeadAfter        = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
+	MaxAtomicTagSize = define("max-atomic-tag-size", "2GiB",
+		"the size of keys and values below which no split divides a tag, so that its atomic batches work", parseTagSize)
 	MaxCutAge       = define("max-cut-age", "auto", "how long a cut can last: a duration, of which half of purge-after counts, or auto for a third of purge-after", parseCutAge)
 	MaxFeatureLevel = define("max-feature-level", "auto", "the highest feature level, which keeps a rollback possible: a number or auto", parseFeatureLevel)
 	MaxMoves        = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
@@ -63,8 +65,8 @@ var (
 // List returns every setting, ordered by name.
 func List() []Definition {
 	return []Definition{
-		AutoRecoverAfter.Definition, Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxCutAge.Definition,
-		MaxFeatureLevel.Definition, MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition, WriteLatencyTarget.Definition,
+		AutoRecoverAfter.Definition, Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxAtomicTagSize.Definition,
+		MaxCutAge.Definition, MaxFeatureLevel.Definition, MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition, WriteLatencyTarget.Definition,
 	}
 }
 
@@ -161,6 +163,14 @@ func parseSplitSize(text string) (int64, error) {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size < humanize.KiByte || size > humanize.TiByte {
 		return 0, errors.New("expected auto, or a size from 1KiB to 1TiB, such as 64MiB")
+	}
+	return int64(size), nil
+}
+
+func parseTagSize(text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > humanize.TiByte {
+		return 0, errors.New("expected a size from 0 to 1TiB, such as 2GiB")
 	}
 	return int64(size), nil
 }

@@ -34,6 +34,7 @@ func TestValidateNamesTheCause(t *testing.T) {
 		{"balancer", "", "expected on or off"},
 		{"dead-after", "30", "such as 30s"},
 		{"dead-after", "-5m", "at least 1s"},
+		{"max-atomic-tag-size", "auto", "from 0 to 1TiB"},
 		{"split-size", "0", "from 1KiB"},
 		{"split-size", "9EiB", "to 1TiB"},
 		{"max-moves-per-node", "0", "from 1 to 64"},

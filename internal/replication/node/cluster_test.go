@@ -125,6 +125,7 @@ func (c *testCluster) IsEvicted(nodeID uint64) bool {
 func (c *testCluster) ListNodes() []*pb.NodeRecord          { return c.records }
 func (c *testCluster) GetRoute(uint64) *pb.Route            { return c.directoryRoute.Load() }
 func (c *testCluster) GetSplitSize() int64                  { return c.splitSize.Load() }
+func (c *testCluster) GetMaxAtomicTagSize() int64           { return 0 }
 func (c *testCluster) IsBalancerOn() bool                   { return true }
 func (c *testCluster) GetFeatureLevel() feature.Level       { return feature.Level(c.featureLevel.Load()) }
 func (c *testCluster) GetWriteLatencyTarget() time.Duration { return writepolicy.DefaultTarget }

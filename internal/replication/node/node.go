@@ -48,6 +48,8 @@ type Cluster interface {
 	// GetRoute returns the directory's route of a partition, or nil.
 	GetRoute(partitionID uint64) *pb.Route
 	GetSplitSize() int64
+	// GetMaxAtomicTagSize returns the size below which no split divides a tag.
+	GetMaxAtomicTagSize() int64
 	IsBalancerOn() bool
 	// GetCheckInterval returns the period of each partition's background replica comparison.
 	GetCheckInterval() time.Duration

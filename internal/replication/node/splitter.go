@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -48,9 +47,6 @@ func newSplitter(shared *shared, router *rpc.Router) *splitter {
 	}
 }
 
-// findFallback returns where to split an interval that has too few records for a median.
-type findFallback func(position.Interval) (position.Position, bool)
-
 func (s *splitter) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
 	return s.splitWithFallback(ctx, request, position.Interval.FindMidpoint)
 }
@@ -67,6 +63,8 @@ func (s *splitter) splitWithFallback(ctx context.Context, request *pb.SplitReque
 			return nil, err
 		}
 		split.Position = median.Encode()
+	} else if err := s.checkBound(ctx, request); err != nil {
+		return nil, err
 	}
 	if err := s.proposalSlots.Acquire(ctx, 1); err != nil {
 		return nil, s.newAbandonedError()
@@ -133,40 +131,6 @@ func (s *splitter) findNodeAtLimit(ctx context.Context, partitionID uint64, node
 		}
 	}
 	return 0
-}
-
-// findMedian returns the median of the partition's records.
-func (s *splitter) findMedian(ctx context.Context, request *pb.SplitRequest, fallback findFallback) (position.Position, error) {
-	if err := s.medianSlots.Acquire(ctx, 1); err != nil {
-		return position.Position{}, s.newAbandonedError()
-	}
-	defer s.medianSlots.Release(1)
-	reader, err := callReplica(ctx, s.executor, request.PartitionId, func(_ *loop, r *replica, done func(Reader, error)) {
-		if err := r.group.CheckChangeRequest(request.Epoch); err != nil {
-			done(Reader{}, err)
-			return
-		}
-		r.apply.afterCommit(func(committed statemachine.Committed) { done(Reader{replica: r, records: committed.Reader()}, nil) })
-	})
-	if err != nil {
-		return position.Position{}, err
-	}
-	view, interval, err := reader.records.OpenView(reader.records.GetInterval())
-	if err != nil {
-		return position.Position{}, err
-	}
-	median, isFound, err := view.FindMedian()
-	err = errors.Join(err, view.Close())
-	if err != nil {
-		return position.Position{}, s.reportReadError(reader.replica, err)
-	}
-	if !isFound {
-		median, isFound = fallback(interval)
-	}
-	if !isFound {
-		return position.Position{}, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d, %v, has too few records to split", request.PartitionId, interval)
-	}
-	return median, nil
 }
 
 // startSplit splits the partition in the background, at encodedPosition or, if empty, the median.

@@ -113,15 +113,19 @@ func countOverlaps(previousSamples, samples []position.Position) (count int) {
 	return count
 }
 
-// findSplitPosition returns a bound with at least a quarter of the sorted samples on each side. One hot
-// key has none, and splitting would not spread its load.
-func (t *LoadTracker) findSplitPosition() (position.Position, bool) {
+// findSplitPosition returns a bound with at least a quarter of the sorted samples on each side, and between two
+// hashes if there is one, since a small tag cannot be divided. One hot key has none, and splitting would not spread its load.
+func (t *LoadTracker) findSplitPosition() (bound position.Position, isFound bool) {
 	for distance := range sampleCount/4 + 1 {
 		for _, index := range []int{sampleCount/2 - distance, sampleCount/2 + distance} {
-			if t.samples[index-1] != t.samples[index] {
-				return position.FindSeparator(t.samples[index-1], t.samples[index]), true
+			previous, next := t.samples[index-1], t.samples[index]
+			if previous.Hash() != next.Hash() {
+				return position.FindSeparator(previous, next), true
+			}
+			if previous != next && !isFound {
+				bound, isFound = position.FindSeparator(previous, next), true
 			}
 		}
 	}
-	return position.Position{}, false
+	return bound, isFound
 }

@@ -80,3 +80,12 @@ func TestSequentialKeysUnderManyTagsAreSplit(t *testing.T) {
 	w := workload{getKey: func(index int) string { return fmt.Sprintf("{%d}/%09d", index%100, index) }, size: testSplitSize}
 	assert.NotEmpty(t, w.listBounds(20))
 }
+
+func TestLoadSplitPrefersABoundBetweenTags(t *testing.T) {
+	w := workload{getKey: func(index int) string { return fmt.Sprintf("{%d}/%d", index%32, rand.IntN(1000)) }, size: testSplitSize}
+	bounds := w.listBounds(20)
+	require.NotEmpty(t, bounds)
+	for _, bound := range bounds {
+		assert.Empty(t, bound.Key())
+	}
+}
