@@ -121,6 +121,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	}
 	slices.SortFunc(state.Nodes, func(a, b planner.Node) int { return cmp.Compare(a.ID, b.ID) })
 	state.Partitions = l.describePartitionsLocked(now)
+	state.ReplicaCount = setting.Replicas.Get(l.table)
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
 	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
 	return state, true

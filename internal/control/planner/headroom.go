@@ -1,7 +1,7 @@
 package planner
 
 const (
-	// headroomFraction is the part of a node's capacity that the repair of a large failure leaves as room for puts.
+	// headroomFraction is the part of a node's capacity that an enlargement or the repair of a large failure leaves as room for puts.
 	headroomFraction = 0.1
 	// A failure is widespread if it has at least minWidespreadCount nodes, and over 1/widespreadDivisor of all.
 	minWidespreadCount = 3
@@ -22,16 +22,17 @@ func hasWidespreadLoss(nodesByID map[uint64]*node, retainedCount int) bool {
 	return IsWidespread(lostCount, lostCount+retainedCount)
 }
 
-// lacksHeadroom reports whether `to` must not replace from, which may be nil, in the repair of a lost zone or of a widespread loss.
-// A partition that lacks one replica takes puts, and one with a replica on a full disk may not. The system partition needs no room.
+// lacksHeadroom reports whether `to` must not replace from, which may be nil. A partition that lacks one replica takes puts,
+// and one with a replica on a full disk may not. So the target of an evacuation needs room, and one in an enlargement, or in the repair of
+// a lost zone or of a widespread loss, needs headroomFraction beside it. The system partition needs no room.
 func (m *model) lacksHeadroom(p *partition, from, to *node) bool {
-	if p.isSystem || from == nil || !from.IsDown {
+	if p.isSystem || len(p.voters) < minVoterCount {
 		return false
 	}
-	if !m.hasWidespreadLoss && p.countVotersInZone(from, to.zone) <= p.countVotersInZone(from, from.zone) {
-		return false
+	if from == nil || (from.IsDown && (m.hasWidespreadLoss || p.countVotersInZone(from, to.zone) > p.countVotersInZone(from, from.zone))) {
+		return to.IsUnreported || to.room-p.weight < float64(to.CapacityBytes)*headroomFraction
 	}
-	return to.IsUnreported || to.room-p.weight < float64(to.CapacityBytes)*headroomFraction
+	return from.IsEvacuated && !to.hasRoom(p)
 }
 
 // isRepairWithheld reports whether only a lack of room keeps p, for which there is no target, from replacing from.

@@ -1,14 +1,11 @@
 package planner
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // fillNodes sets each node's capacity so that its replicas use usedFraction of it.
@@ -93,9 +90,25 @@ func TestRepairOfOneNodeFillsNoDisk(t *testing.T) {
 	s.fillNodes(0.8)
 	s.destroyNode(1)
 	s.settle(t)
-	var violation error
-	if index := slices.IndexFunc(s.Nodes, func(n Node) bool { return !n.IsDown && n.AvailableBytes == 0 }); index >= 0 {
-		violation = fmt.Errorf("the repair has left node %d no room", s.Nodes[index].ID)
+	for _, n := range s.Nodes[1:] {
+		assert.NotZero(t, n.AvailableBytes, "node %d", n.ID)
 	}
-	knownissue.ExpectFailure(t, violation)
+	unrepairedCount := s.countUnrepaired(s.getDataPartitions())
+	assert.InDelta(t, 15, unrepairedCount, 5, "of 60 replicas, about 45 fit")
+	assert.Equal(t, unrepairedCount, Plan(s.State).WithheldRepairCount)
+	s.addNodes(1)
+	s.settle(t)
+	assert.Zero(t, s.countUnrepaired(s.Partitions))
+}
+
+func TestDrainFillsNoDisk(t *testing.T) {
+	s := newSimulation(1, 4, 80)
+	s.IsBalancing = false
+	s.fillNodes(0.8)
+	s.getNode(1).IsEvacuated = true
+	s.settle(t)
+	for _, n := range s.Nodes {
+		assert.NotZero(t, n.AvailableBytes, "node %d", n.ID)
+	}
+	assert.Equal(t, s.countEvacuatedReplicas(), Plan(s.State).WithheldRepairCount)
 }

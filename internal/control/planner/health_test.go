@@ -121,7 +121,7 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 		// A withheld repair defers its whole copyset, so the headroom is that for the largest partition.
 		const maxPartitionSize = 256 << 20
 		for _, p := range s.getDataPartitions() {
-			require.Len(t, p.NodeIDs, replicationFactor)
+			require.Len(t, p.NodeIDs, minVoterCount)
 			countOtherVoters := func(zone string) (count int) {
 				for _, nodeID := range p.NodeIDs {
 					count += toInt(zone != "" && s.getNode(nodeID).Zone == zone && !s.getNode(nodeID).IsEvacuated)
@@ -130,7 +130,8 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 			}
 			hasTarget := slices.ContainsFunc(s.Nodes, func(n Node) bool {
 				hasHeadroom := n.CapacityBytes == 0 || n.AvailableBytes > n.CapacityBytes/10+maxPartitionSize
-				return !n.IsDown && !n.IsFull && !slices.Contains(p.NodeIDs, n.ID) && (!n.IsEvacuated || !s.hasRetainedTarget(&p)) &&
+				hasRoom := n.CapacityBytes == 0 || n.AvailableBytes > maxPartitionSize
+				return hasRoom && !n.IsDown && !n.IsFull && !slices.Contains(p.NodeIDs, n.ID) && (!n.IsEvacuated || !s.hasRetainedTarget(&p)) &&
 					(hasHeadroom || countOtherVoters(n.Zone) <= countOtherVoters(s.getNode(1).Zone))
 			})
 			require.False(t, hasTarget && slices.Contains(p.NodeIDs, 1), "partition %d is not repaired", p.ID)

@@ -15,15 +15,22 @@ func PlaceSystemPartition(nodes []Node) []uint64 {
 	return toNodeIDs(nodes, indexes)
 }
 
+func countSystemVoters(nodeCount int) int {
+	if nodeCount >= maxVoterCount {
+		return maxVoterCount
+	}
+	return minVoterCount
+}
+
 // PlacePartitions returns the nodes of each of partitionCount new partitions, the intended leader
 // first. It requires at least three nodes. Every initial member computes the placement by itself, so the
 // result for a given input is part of the protocol.
 func PlacePartitions(nodes []Node, partitionCount int) [][]uint64 {
 	random := rand.NewPCG(uint64(len(nodes)), uint64(partitionCount))
-	copysets := make([][]int, min(partitionCount, len(nodes)*initialCopysetsPerNode/replicationFactor))
+	copysets := make([][]int, min(partitionCount, len(nodes)*initialCopysetsPerNode/minVoterCount))
 	copysetCounts := make([]int, len(nodes))
 	for i := range copysets {
-		copysets[i] = chooseCopyset(nodes, copysetCounts, replicationFactor, random.Uint64())
+		copysets[i] = chooseCopyset(nodes, copysetCounts, minVoterCount, random.Uint64())
 	}
 	replicas := make([][]int, partitionCount)
 	for i := range replicas {

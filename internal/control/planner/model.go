@@ -19,8 +19,12 @@ type model struct {
 	liveNodes []*node
 	// drainingNodes holds the evacuated nodes that are up and not removed.
 	drainingNodes []*node
-	// liveZones holds zones of live nodes: all, or more than any partition has voters.
-	liveZones []int
+	// liveDomains is the result of sampleDomains for liveNodes.
+	liveDomains []domain
+	// replicaCount is State.ReplicaCount with its default.
+	replicaCount int
+	// The voter counts to reach, and the most voters that an enlargement puts into one zone.
+	dataVoterCount, systemVoterCount, maxVotersInZone int
 	// retainedCount is the number of nodes that are not evacuated.
 	retainedCount int
 	partitions    []*partition
@@ -36,8 +40,7 @@ type model struct {
 
 type node struct {
 	Node
-	// zone is equal for two nodes exactly if they share a zone.
-	zone int
+	domain
 	// share is the node's capacity relative to the mean.
 	share float64
 	// room is the bytes that the node can take beside the moves so far.
@@ -89,6 +92,7 @@ type partition struct {
 func newModel(state State) *model {
 	m := &model{maxMoves: state.MaxMovesPerNode, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
 	nodesByID := m.addNodes(state.Nodes)
+	m.chooseVoterCounts(state)
 	partitions := make([]partition, len(state.Partitions))
 	var voters []*node
 	for i := range state.Partitions {
@@ -109,7 +113,7 @@ func newModel(state State) *model {
 		}
 		p.enterCopyset(voters)
 		m.partitions = append(m.partitions, p)
-		m.meanLoad += p.weight * replicationFactor / float64(max(m.retainedCount, 1))
+		m.meanLoad += p.weight * float64(m.dataVoterCount) / float64(max(m.retainedCount, 1))
 		if input.Move != (Move{}) && p.hasQuorum() {
 			m.countMove(p, nodesByID[input.Move.RemoveNodeID], nodesByID[input.Move.AddNodeID])
 		}
@@ -120,13 +124,10 @@ func newModel(state State) *model {
 
 func (m *model) addNodes(inputs []Node) map[uint64]*node {
 	nodesByID := make(map[uint64]*node, len(inputs))
-	zones := map[string]int{}
+	domains := assignDomains(inputs)
 	meanCapacity := computeMeanCapacity(inputs)
 	for i, input := range inputs {
-		if _, isKnown := zones[input.Zone]; !isKnown || input.Zone == "" {
-			zones[input.Zone] = i
-		}
-		n := &node{Node: input, zone: zones[input.Zone], share: 1, room: math.Inf(1)}
+		n := &node{Node: input, domain: domains[i], share: 1, room: math.Inf(1)}
 		if input.CapacityBytes > 0 && meanCapacity > 0 {
 			n.share, n.room = float64(input.CapacityBytes)/meanCapacity, float64(input.AvailableBytes)
 		}
@@ -138,11 +139,9 @@ func (m *model) addNodes(inputs []Node) map[uint64]*node {
 		}
 		if n.isLive() {
 			m.liveNodes = append(m.liveNodes, n)
-			if len(m.liveZones) <= maxSystemVoters && !slices.Contains(m.liveZones, n.zone) {
-				m.liveZones = append(m.liveZones, n.zone)
-			}
 		}
 	}
+	m.liveDomains = sampleDomains(m.liveNodes)
 	return nodesByID
 }
 
@@ -266,7 +265,7 @@ func (n *node) findPeer(other *node) int {
 func (c *copyset) hasVoter(n *node) bool { return slices.Contains(c.voters, n) }
 
 func (c *copyset) isHealthy() bool {
-	return len(c.voters) >= replicationFactor && !slices.ContainsFunc(c.voters, func(n *node) bool { return !n.isLive() })
+	return len(c.voters) >= minVoterCount && !slices.ContainsFunc(c.voters, func(n *node) bool { return !n.isLive() })
 }
 
 func (c *copyset) hasQuorum() bool {
@@ -277,16 +276,6 @@ func (c *copyset) hasQuorum() bool {
 		}
 	}
 	return upCount > len(c.voters)/2
-}
-
-// countVotersInZone counts the voters in zone that stay when from leaves.
-func (c *copyset) countVotersInZone(from *node, zone int) (count int) {
-	for _, other := range c.voters {
-		if other != from && !other.IsEvacuated && other.zone == zone {
-			count++
-		}
-	}
-	return count
 }
 
 // countCutLinks counts the voters that n cannot reach, and that stay when from leaves.

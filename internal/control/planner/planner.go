@@ -2,17 +2,15 @@
 // cluster's state: it has no clock, no I/O and no memory of earlier plans.
 //
 // In order of priority, a plan replaces the replicas of evacuated nodes and corrects voter counts,
-// replaces degraded replicas, separates zones, spreads bytes in proportion to capacity, and evens out
+// replaces degraded replicas, separates zones and racks, spreads bytes in proportion to capacity, and evens out
 // leaders. Every optional step strictly improves its own measure and worsens no earlier one, so
 // repeated planning reaches a fixed point.
 package planner
 
-import "github.com/telwick/telwick/internal/protocol/pb"
-
 const (
-	replicationFactor = pb.ReplicationFactor
-	// maxSystemVoters lets the system partition survive two failures.
-	maxSystemVoters = 5
+	// A partition has minVoterCount voters, or maxVoterCount to survive two failures.
+	minVoterCount = 3
+	maxVoterCount = 5
 	// PeerLimit bounds the number of nodes with which one node shares data partitions, and so its
 	// heartbeats and connections. A repair exceeds it if it has no other target.
 	PeerLimit = 32
@@ -24,7 +22,9 @@ const (
 type Node struct {
 	ID uint64
 	// Zone is empty for a node that shares a zone with no other.
-	Zone   string
+	Zone string
+	// Rack is a failure domain among the nodes with the same Zone, or empty for a node that shares a rack with no other.
+	Rack   string
 	IsDown bool
 	// IsEvacuated marks a node whose replicas must be replaced: it is draining, dead or lost.
 	// One that is up still receives a replica that a partition lacks and that no other node can take.
@@ -47,7 +47,7 @@ type Node struct {
 	IsUnreported bool
 	// CapacityBytes is 0 if unknown, which counts as the mean capacity with no limit on AvailableBytes.
 	CapacityBytes uint64
-	// AvailableBytes is the room for more replicas. Only the repair of a small failure exceeds it, if it has no other target.
+	// AvailableBytes is the room for more replicas. Only a partition with under three voters exceeds it, if it has no other target.
 	AvailableBytes uint64
 	// CutPeerIDs holds the nodes that it cannot reach, and so should share no partition with.
 	CutPeerIDs []uint64
@@ -82,6 +82,8 @@ type Partition struct {
 type State struct {
 	Nodes      []Node
 	Partitions []Partition
+	// ReplicaCount is the number of voters of a data partition: 3 or 5, and 0 means 3. No partition is enlarged on under five nodes.
+	ReplicaCount int
 	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends.
 	MaxMovesPerNode int
 	// IsBalancing enables the optional steps, which are all but repair.
@@ -112,16 +114,9 @@ func Plan(state State) Result {
 	m.planRepairs()
 	m.planDegradedReplacements()
 	if state.IsBalancing {
-		m.planZoneSeparation()
+		m.planDomainSeparation()
 		m.planByteBalance()
 		m.planLeaderBalance()
 	}
 	return Result{Actions: m.actions, WithheldRepairCount: m.countWithheldRepairs()}
-}
-
-func countSystemVoters(nodeCount int) int {
-	if nodeCount >= maxSystemVoters {
-		return maxSystemVoters
-	}
-	return replicationFactor
 }

@@ -208,7 +208,7 @@ func TestAnyClusterSettlesWithEveryReplicaOnALiveNode(t *testing.T) {
 		s.settle(t)
 		require.Zero(t, s.countEvacuatedReplicas())
 		for _, p := range s.getDataPartitions() {
-			require.Len(t, p.NodeIDs, replicationFactor)
+			require.Len(t, p.NodeIDs, minVoterCount)
 		}
 	})
 }

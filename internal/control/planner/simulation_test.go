@@ -18,6 +18,8 @@ type simulation struct {
 	State
 	random *rand.Rand
 	zones  []string
+	// rackCount is the number of racks in each zone, or 0 for nodes without racks.
+	rackCount int
 	// The totals of the last settle.
 	roundCount, moveCount, transferCount int
 	movedSize                            float64
@@ -43,6 +45,16 @@ func (s *simulation) addNodes(count int) {
 			node.Zone = s.zones[len(s.Nodes)%len(s.zones)]
 		}
 		s.Nodes = append(s.Nodes, node)
+	}
+	s.assignRacks(s.rackCount)
+}
+
+func (s *simulation) assignRacks(rackCount int) {
+	s.rackCount = rackCount
+	for i := range s.Nodes {
+		if rackCount > 0 {
+			s.Nodes[i].Rack = fmt.Sprint(i / max(len(s.zones), 1) % rackCount)
+		}
 	}
 }
 
@@ -181,7 +193,7 @@ func (s *simulation) listLeaderCounts() []float64 {
 
 func (s *simulation) getTotalSize() (total float64) {
 	for _, p := range s.getDataPartitions() {
-		total += float64(p.Size) * replicationFactor
+		total += float64(p.Size) * float64(len(p.NodeIDs))
 	}
 	return total
 }

@@ -1,0 +1,87 @@
+package planner
+
+import "slices"
+
+// chooseVoterCounts sets the voter counts that the retained nodes can support.
+func (m *model) chooseVoterCounts(state State) {
+	zoneSizes, spreadCount := map[string]int{}, 0
+	for _, n := range state.Nodes {
+		if !n.IsEvacuated {
+			zoneSizes[n.Zone]++
+			spreadCount += toInt(n.Zone == "" || zoneSizes[n.Zone] <= maxVoterCount/2)
+		}
+	}
+	zoneCount := len(zoneSizes) + max(zoneSizes[""]-1, 0)
+	m.replicaCount = max(state.ReplicaCount, minVoterCount)
+	m.dataVoterCount, m.systemVoterCount, m.maxVotersInZone = minVoterCount, minVoterCount, maxVoterCount
+	if spreadCount >= maxVoterCount {
+		m.maxVotersInZone = maxVoterCount / 2
+	}
+	if m.retainedCount >= maxVoterCount {
+		m.dataVoterCount = m.replicaCount
+		// Voters spread 3-1-1 lose their quorum with one zone, which 1-1-1 do not.
+		if spreadCount >= maxVoterCount || zoneCount < minVoterCount {
+			m.systemVoterCount = maxVoterCount
+		}
+	}
+}
+
+func (m *model) getVoterCount(p *partition) int {
+	if p.isSystem {
+		return m.systemVoterCount
+	}
+	// A write that five voters acknowledge is on three disks, which the loss of nodes must not silently lower.
+	if len(p.voters) == m.replicaCount {
+		return m.replicaCount
+	}
+	return m.dataVoterCount
+}
+
+// planEnlargement adds a voter to p, which has three or four. Four voters tolerate no more failures than three, and
+// one more node can cause the failure. So the fourth is added only while all voters are up and a fifth can follow,
+// and is removed if none can.
+func (m *model) planEnlargement(p *partition) {
+	isEven := len(p.voters) > minVoterCount
+	switch {
+	case !isEven && slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown || n.IsUnreported }):
+		p.isDeferred = true
+	case m.canEnlarge(p):
+		if to := m.findTarget(p, nil); to != nil && m.canReceive(to) {
+			m.move(p, nil, to, "enlargement")
+		} else {
+			p.isDeferred = true
+		}
+	case isEven:
+		m.removeFourthVoter(p)
+	default:
+		p.isDeferred, p.isWithheld = true, !p.isSystem && m.isRepairWithheld(p, nil)
+	}
+}
+
+// removeFourthVoter waits until a new controller has learned which nodes have room for a fifth.
+func (m *model) removeFourthVoter(p *partition) {
+	if !slices.ContainsFunc(m.liveNodes, func(n *node) bool { return n.IsUnreported }) {
+		m.move(p, p.findSurplusVoter(), nil, "even voter count")
+	}
+}
+
+// canEnlarge reports whether there are targets for all voters that p lacks. The first enlargement needs healthy ones.
+func (m *model) canEnlarge(p *partition) bool {
+	var first *node
+	for _, n := range m.liveNodes {
+		zoneCount := p.countVotersInZone(nil, n.zone) + toInt(first != nil && first.zone == n.zone)
+		if p.hasVoter(n) || n.IsFull || zoneCount >= m.maxVotersInZone || m.lacksHeadroom(p, nil, n) {
+			continue
+		}
+		if len(p.voters) > minVoterCount {
+			return true
+		}
+		if p.isSuitable(nil, n) {
+			if first != nil {
+				return true
+			}
+			first = n
+		}
+	}
+	return false
+}
