@@ -46,46 +46,59 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	flags.Var((*sizeValue)(&config.Memory), "memory", "memory of the whole process (default half of the machine or cgroup, at most 4GiB)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen on a non-loopback address without TLS")
-	logFormat := flags.String("log-format", "text", "text or json")
-	logLevel := flags.String("log-level", "info", "debug, info, warn or error")
-	exitOnStdinClose := flags.Bool("exit-on-stdin-close", false, "shut down when standard input closes, as it does when a parent process ends")
+	process := addProcessFlags(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *isDiskTrusted {
 			return withExitCode(exitInvalid, errors.New("--trust-disk was removed: start the node without it, and end a wait with "+
 				"`telwick cluster recover`, or for disks that are never restored, with `telwick cluster set auto-recover-after`"))
 		}
-		config.Registry = prometheus.NewRegistry()
-		log, err := startServerLog(command.ErrOrStderr(), *logFormat, *logLevel, config.Registry)
-		if err != nil {
-			return withExitCode(exitInvalid, err)
-		}
-		config.Logger = log.logger
-		ctx, cancel := context.WithCancel(command.Context())
-		defer cancel()
-		if *exitOnStdinClose {
-			go func() {
-				_, _ = io.Copy(io.Discard, command.InOrStdin())
-				cancel()
-			}()
-		}
-		err = runServer(ctx, config)
-		log.prepareExit(err)
-		return err
+		return process.run(command, config, server.Run)
 	}
 	return command
 }
 
-func runServer(ctx context.Context, config server.Config) error {
+// processFlags holds the flags of a command that serves requests until it is stopped.
+type processFlags struct {
+	logFormat, logLevel string
+	exitsOnStdinClose   bool
+}
+
+func addProcessFlags(command *cobra.Command) *processFlags {
+	flags := &processFlags{}
+	command.Flags().StringVar(&flags.logFormat, "log-format", "text", "text or json")
+	command.Flags().StringVar(&flags.logLevel, "log-level", "info", "debug, info, warn or error")
+	command.Flags().BoolVar(&flags.exitsOnStdinClose, "exit-on-stdin-close", false, "shut down when standard input closes, as it does when a parent process ends")
+	return flags
+}
+
+// run sets up the log, the metrics and the Go runtime for config, and calls serve.
+func (f *processFlags) run(command *cobra.Command, config server.Config, serve func(context.Context, server.Config) error) error {
+	config.Registry = prometheus.NewRegistry()
+	log, err := startServerLog(command.ErrOrStderr(), f.logFormat, f.logLevel, config.Registry)
+	if err != nil {
+		return withExitCode(exitInvalid, err)
+	}
+	config.Logger = log.logger
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	if f.exitsOnStdinClose {
+		go func() {
+			_, _ = io.Copy(io.Discard, command.InOrStdin())
+			cancel()
+		}()
+	}
 	config.Memory = cmp.Or(config.Memory, server.GetDefaultMemory())
 	server.ConfigureRuntime(config.Memory)
 	config.OwnsRuntime = os.Getenv("GOMAXPROCS") == ""
 	config.Registry.MustRegister(newPeakMemoryCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	err := server.Run(ctx, config)
-	if errors.Is(err, server.ErrInvalidConfig) {
-		return withExitCode(exitInvalid, err)
+	if err = serve(ctx, config); errors.Is(err, server.ErrInvalidConfig) {
+		err = withExitCode(exitInvalid, err)
+	} else {
+		err = withExitCode(exitIncomplete, err)
 	}
-	return withExitCode(exitIncomplete, err)
+	log.prepareExit(err)
+	return err
 }
 
 // newPeakMemoryCollector reports the kernel's high-water mark, which includes peaks between scrapes.

@@ -24,7 +24,7 @@ func TestUnusedHTTPSConnectionEndsWithItsCertificate(t *testing.T) {
 		require.NoError(t, err)
 		listener, err := host.Listen("host:1")
 		require.NoError(t, err)
-		s := &server{serverTLS: store.ServerTLS()}
+		s := &frontend{serverTLS: store.ServerTLS()}
 		httpServer := &http.Server{ConnState: s.newCertificateHook(), ReadHeaderTimeout: headerTimeout}
 		defer httpServer.Close()
 		go func() { _ = httpServer.Serve(tls.NewListener(listener, s.serverTLS)) }()

@@ -72,7 +72,8 @@ func (c *Config) setDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 }
 
-func (c *Config) validate() error {
+// validateFrontend checks the fields that RunGateway uses too.
+func (c *Config) validateFrontend() error {
 	if err := c.validateListener("--listen", c.Listen); err != nil {
 		return err
 	}
@@ -82,12 +83,20 @@ func (c *Config) validate() error {
 		}
 	}
 	switch {
-	case c.DataDirectory == "":
-		return errors.New("--data-dir is required")
 	case c.CertsDirectory != "" && c.Insecure:
 		return errors.New("--certs-dir and --insecure exclude each other")
 	case c.Memory < MinMemory:
 		return fmt.Errorf("--memory is %s; the minimum is %s", humanize.IBytes(uint64(c.Memory)), humanize.IBytes(MinMemory))
+	}
+	return nil
+}
+
+func (c *Config) validate() error {
+	switch err := c.validateFrontend(); {
+	case err != nil:
+		return err
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
 	case isWildcard(c.Advertise) && slices.ContainsFunc(c.Join, isRemote):
 		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // createConnectionLimits derives the limits from --memory and the process's descriptor limit, which it records.
-func (s *server) createConnectionLimits() (*connlimit.Set, error) {
+func (s *frontend) createConnectionLimits() (*connlimit.Set, error) {
 	descriptors := unix.Rlimit{Cur: math.MaxInt32}
 	if _, isTCP := s.config.Network.(wire.TCP); isTCP {
 		// The runtime has already raised the soft limit to the hard one.

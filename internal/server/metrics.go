@@ -38,7 +38,7 @@ func (s *server) registerMetrics() serverMetrics {
 	}
 }
 
-func (s *server) registerGauge(name, help string, getValue func() float64) {
+func (s *frontend) registerGauge(name, help string, getValue func() float64) {
 	promauto.With(s.config.Registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 }
 

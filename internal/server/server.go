@@ -8,7 +8,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -27,12 +26,11 @@ import (
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/control/recovery"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/certs"
-	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/server/dashboard"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -53,17 +51,10 @@ const (
 )
 
 type server struct {
-	config               Config
-	memory               memoryPlan
-	connections          *connlimit.Set
-	descriptorLimit      int
-	serverTLS, clientTLS *tls.Config
-	handshakes           *wire.HandshakeGate
-	directory            *dataDirectory
-	disk                 *diskmonitor.Monitor
-	gateway              *gateway.Gateway
-	http                 *httpServer
-	metrics              serverMetrics
+	frontend
+	directory *dataDirectory
+	disk      *diskmonitor.Monitor
+	metrics   serverMetrics
 	// instance is nil between instances.
 	instance atomic.Pointer[instance]
 	// unstoredMarkers holds, by store ID, the markers that last only as long as the process. Only runInstances uses it.
@@ -76,7 +67,7 @@ type server struct {
 // an error if the node cannot start or keeps failing. It changes no process-wide setting.
 func Run(ctx context.Context, config Config) error {
 	config.setDefaults()
-	s := &server{config: config, memory: planMemory(config.Memory), unstoredMarkers: map[uint64]*lineage.Marker{}}
+	s := &server{frontend: frontend{config: config, memory: planMemory(config.Memory)}, unstoredMarkers: map[uint64]*lineage.Marker{}}
 	s.handshakes = wire.NewHandshakeGate(s.yieldIfDue)
 	if err := s.loadConfig(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
@@ -111,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 		MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry,
 	})
 	defer s.gateway.Close()
-	s.http, err = s.listenHTTP()
+	s.http, err = s.listenHTTP(s.checkReadiness, dashboard.NewHandlers(s.getStatus))
 	if err != nil {
 		return err
 	}
@@ -123,14 +114,7 @@ func (s *server) loadConfig() error {
 	if err := s.config.validate(); err != nil || s.config.CertsDirectory == "" {
 		return err
 	}
-	store, err := certs.LoadNode(s.config.CertsDirectory, s.config.Logger)
-	if err != nil {
-		return err
-	}
-	s.serverTLS, s.clientTLS = store.ServerTLS(), store.ClientTLS()
-	s.registerGauge("telwick_certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.",
-		func() float64 { return float64(store.GetExpiry().Unix()) })
-	return nil
+	return s.loadNodeCertificate()
 }
 
 func (s *server) runInstances(ctx context.Context) error {
@@ -244,7 +228,7 @@ func (s *server) getScheduler() (*admission.Scheduler, error) {
 	return current.scheduler, nil
 }
 
-func (s *server) findRoutes(interval position.Interval) ([]*pb.Route, error) {
+func (s *server) findRoutes(_ context.Context, interval position.Interval) ([]*pb.Route, error) {
 	current, err := s.getJoinedInstance()
 	if err != nil {
 		return nil, err

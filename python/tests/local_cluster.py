@@ -46,5 +46,15 @@ def start_cluster(binary: Path, directory: Path, *flags: str, node_count: int = 
         yield cluster
 
 
+@contextmanager
+def start_gateway(binary: Path, cluster: Cluster) -> Iterator[str]:
+    """Yield the HTTP address of a new `telwick gateway`, which may not listen yet."""
+    grpc_address, http_address = find_free_addresses(2)
+    arguments = [str(binary), "gateway", f"--listen={grpc_address}", f"--http-listen={http_address}", "--log-level=error"]
+    arguments += [f"--endpoints={','.join(cluster.peer_addresses)}", "--exit-on-stdin-close"]
+    with subprocess.Popen(arguments, stdin=subprocess.PIPE):
+        yield http_address
+
+
 def make_records(prefix: bytes, count: int) -> dict[bytes, bytes]:
     return {prefix + b"%d" % index: b"\xffvalue %d" % index for index in range(count)}

@@ -1,47 +1,38 @@
 import base64
-import json
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 import telwick
-from local_cluster import TIMEOUT_SECONDS, make_records, run_command, start_cluster
-from restorable_cluster import RestorableCluster, start_restorable_cluster
+from local_cluster import TIMEOUT_SECONDS, make_records, start_cluster, start_gateway
+from restorable_cluster import RestorableCluster, recover_without_two_nodes, start_restorable_cluster
 from telwick._page import RangeHistory, parse_history_list
 
 
 def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Path, tmp_path: Path) -> None:
-    with start_cluster(binary, tmp_path, node_count=5) as cluster, telwick.Client(cluster.endpoints) as client:
+    with (
+        start_cluster(binary, tmp_path, node_count=5) as cluster,
+        start_gateway(binary, cluster) as gateway_address,
+        telwick.Client(cluster.endpoints) as client,
+        telwick.Client(gateway_address) as gateway_client,
+    ):
         client.write_batch(make_records(b"key", 300))
+        assert len(list(gateway_client.scan())) == 300  # The gateway has the routes that precede the recovery.
         checkpoint = client.start_scan(segment_count=2)
         checkpoint.acknowledge_page(next(client.scan_pages(checkpoint, worker_count=1, limit=10)))
 
-        flag = f"--endpoints={','.join(cluster.peer_addresses)}"
-        run_command(binary, "cluster", "set", "balancer", "off", flag)
-        nodes = json.loads(run_command(binary, "cluster", "status", "--json", flag))["nodes"]
-        partitions = json.loads(run_command(binary, "partition", "list", "--json", flag))
-        lost_ids = partitions[0]["replicas"][:2]
-        last = partitions[-1]  # It loses its quorum too, so that each segment has a recovery.
-        kept_ids = [node_id for node_id in last["replicas"] if node_id not in lost_ids]
-        for source_id, target_id in zip(kept_ids, set(lost_ids) - set(last["replicas"]), strict=False):
-            run_command(binary, "partition", "move", str(last["id"]), f"--from={source_id}", f"--to={target_id}", flag)
-        run_command(binary, "cluster", "check", flag)  # Every replica has applied the batch.
-        for node in nodes:
-            if node["id"] in lost_ids:
-                process = cluster.processes[cluster.peer_addresses.index(node["address"])]
-                process.kill()
-                process.wait()
-        run_command(binary, "cluster", "recover", "--yes", flag)
+        recover_without_two_nodes(binary, cluster)
 
-        segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
-        for index in (0, 1):  # Only the first has a token.
-            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*through a recovery"):
-                next(client.scan_pages(segments[index]))
+        for reader in (client, gateway_client):
+            segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
+            for index in (0, 1):  # Only the first has a token.
+                with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*through a recovery"):
+                    next(reader.scan_pages(segments[index]))
 
-        restarted = telwick.Checkpoint.from_json(client.start_scan().to_json())
-        assert restarted.recoveries
-        assert sum(len(page.records) for page in client.scan_pages(restarted, limit=10)) == 300
+            restarted = telwick.Checkpoint.from_json(reader.start_scan().to_json())
+            assert restarted.recoveries
+            assert sum(len(page.records) for page in reader.scan_pages(restarted, limit=10)) == 300
 
 
 @pytest.fixture

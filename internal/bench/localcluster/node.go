@@ -36,8 +36,9 @@ type Node struct {
 	// ExtraArguments follow Config.ExtraArguments at the next Start.
 	ExtraArguments []string
 
-	cluster *Cluster
-	index   int
+	cluster   *Cluster
+	index     int
+	isGateway bool
 
 	mutex   sync.Mutex
 	process *process // The latest run, or nil before the first.
@@ -108,7 +109,7 @@ func (n *Node) Resume() error { return n.sendSignal(syscall.SIGCONT) }
 
 // GetURL returns the URL of path on the HTTP address of the node.
 func (n *Node) GetURL(path string) string {
-	if n.cluster.config.CertsDirectory != "" {
+	if n.cluster.config.CertsDirectory != "" && !n.isGateway {
 		return "https://" + n.HTTPAddress + path
 	}
 	return "http://" + n.HTTPAddress + path
@@ -155,6 +156,9 @@ func (n *Node) GetRuntimeDirectory() string {
 }
 
 func (n *Node) buildCommandLine() []string {
+	if n.isGateway {
+		return n.buildGatewayCommandLine()
+	}
 	config := n.cluster.config
 	arguments := []string{
 		n.Binary, "server", "--data-dir", n.DataDirectory, "--listen", n.Address, "--http-listen", n.HTTPAddress,

@@ -37,6 +37,8 @@ type ServerConfig struct {
 	// CallMemory bounds the bytes of large requests that are arriving, those in handlers, and those of
 	// unsent responses, each over all connections of clients. Nodes and operators have as much again.
 	CallMemory int64
+	// ChannelRefusal answers every handshake of this protocol, in a server that accepts only gRPC.
+	ChannelRefusal error
 }
 
 // Server accepts connections on a node's --listen port. Handlers may be registered while it

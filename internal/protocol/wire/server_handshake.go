@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (s *Server) acceptHandshake(conn *Conn) (channelHandler, error) {
 
 func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, handler channelHandler) error {
 	local, remote := response.Identity, conn.remote
-	if err := checkVersion(response.Version); err != nil {
+	if err := cmp.Or(s.config.ChannelRefusal, checkVersion(response.Version)); err != nil {
 		return err
 	}
 	if remote.NodeId != 0 {

@@ -28,8 +28,9 @@ const (
 // other could otherwise deadlock.
 type budget struct {
 	memory admission.Budget
-	// largePageMemory is the part of memory that large pages may keep; see page_lease.go.
+	// largePageMemory is the part of memory that large pages may keep, and pageBuildSize what one page needs. Only newPageBudget sets them.
 	largePageMemory          admission.Budget
+	pageBuildSize            int64
 	capacity, maxWaiterCount int64
 	abortCount               prometheus.Counter
 	// userCount counts the leases and the waiters.
@@ -41,15 +42,11 @@ type budget struct {
 }
 
 func newBudget(capacity, maxWaiterCount int64, abortCount prometheus.Counter) *budget {
-	return &budget{
-		memory: admission.NewBudget(capacity), largePageMemory: admission.NewBudget(max(capacity-smallPageReserve, pageBuildSize)),
-		capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount,
-	}
+	return &budget{memory: admission.NewBudget(capacity), capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount}
 }
 
 func (b *budget) close() {
 	b.memory.Close()
-	b.largePageMemory.Close()
 }
 
 // getFairShare returns the capacity divided among the current users and one more.

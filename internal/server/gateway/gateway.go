@@ -1,4 +1,4 @@
-// Package gateway serves the public HTTP and gRPC interfaces of a node.
+// Package gateway serves the public HTTP and gRPC interfaces, in a node or in a process of its own.
 //
 // Both are thin encodings of one service, which passes every request to an embedded client. That
 // client is the only retry layer, and lets any node serve any key.
@@ -32,7 +32,10 @@ type Config struct {
 	// GetScheduler returns the scheduler of the node's background work, or such an error.
 	GetScheduler func() (*admission.Scheduler, error)
 	// FindRoutes returns the node's routes of an interval, which are newer than the embedded client's, or such an error.
-	FindRoutes func(position.Interval) ([]*pb.Route, error)
+	FindRoutes func(context.Context, position.Interval) ([]*pb.Route, error)
+	// IsStandalone is set outside a node. Pages are then as large as those of the Go client, all callers
+	// count as one job, and no response names the address of a node.
+	IsStandalone bool
 	// MemoryBudget bounds the bytes of pages until they are sent, separately those of large
 	// batches, and separately those of other large requests and values.
 	MemoryBudget int64
@@ -47,7 +50,9 @@ type Config struct {
 type Gateway struct {
 	getClient                             func() (*kvclient.Client, error)
 	getScheduler                          func() (*admission.Scheduler, error)
-	findRoutes                            func(position.Interval) ([]*pb.Route, error)
+	findRoutes                            func(context.Context, position.Interval) ([]*pb.Route, error)
+	isStandalone                          bool
+	maxPageSize                           int
 	pageMemory, listingMemory, bodyMemory *budget
 	// batchMemory is separate from bodyMemory because leaders may admit a batch for longer than memoryWaitTimeout.
 	batchMemory *budget
@@ -62,11 +67,17 @@ type Gateway struct {
 // New returns a gateway, which the caller must close.
 func New(config Config) *Gateway {
 	metrics, connectionLimit := newMetrics(config.Metrics), int64(config.Connections.GetLimit())
+	pageSize := maxPageSize
+	if config.IsStandalone {
+		pageSize = maxStandalonePageSize
+	}
 	return &Gateway{
+		isStandalone:  config.IsStandalone,
+		maxPageSize:   pageSize,
 		getClient:     config.GetClient,
 		getScheduler:  config.GetScheduler,
 		findRoutes:    config.FindRoutes,
-		pageMemory:    newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
+		pageMemory:    newPageBudget(config.MemoryBudget, connectionLimit, pageSize, metrics.abortedTransfers),
 		listingMemory: newBudget(config.MemoryBudget/admission.ListingMemoryDivisor, connectionLimit, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
 		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
@@ -81,6 +92,7 @@ func New(config Config) *Gateway {
 // Close fails the requests that wait for memory.
 func (g *Gateway) Close() {
 	g.pageMemory.close()
+	g.pageMemory.largePageMemory.Close()
 	g.listingMemory.close()
 	g.bodyMemory.close()
 	g.batchMemory.close()

@@ -4,32 +4,39 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/limits"
 )
 
+// pageEncodingFactor bounds the size of a response, relative to its PageBytes.
+const pageEncodingFactor = 2
+
+// newPageBudget returns a budget for pages of up to pageSize bytes.
+//
 // A slow reader keeps a large page for up to transferTimeout, but a small one for seconds. So large pages
 // also need a part of budget.largePageMemory, which leaves enough to build and send small ones.
-const (
-	// pageBuildSize allows for one record of the largest size, whatever PageBytes is, and its encoded copy.
-	pageBuildSize = 2 * limits.MaxWriteRequestSize
-	// smallPageReserve is the part of a budget that large pages cannot keep.
-	smallPageReserve = 2 * pageBuildSize
-	// pageEncodingFactor bounds the size of a response, relative to its PageBytes.
-	pageEncodingFactor = 2
-)
+func newPageBudget(capacity, maxWaiterCount int64, pageSize int, abortCount prometheus.Counter) *budget {
+	b := newBudget(capacity, maxWaiterCount, abortCount)
+	// A page admits one record of the largest size, whatever PageBytes is, and has an encoded copy.
+	b.pageBuildSize = pageEncodingFactor * int64(max(pageSize, limits.MaxWriteRequestSize))
+	smallPageReserve := 2 * b.pageBuildSize
+	b.largePageMemory = admission.NewBudget(max(capacity-smallPageReserve, b.pageBuildSize))
+	return b
+}
 
 // acquirePage waits until deadline for the memory to build a page. With isLarge, the page may then have any size.
 func (b *budget) acquirePage(ctx context.Context, caller string, isLarge bool, deadline time.Time) (_ *lease, err error) {
 	var largeGrant *admission.Grant
 	if isLarge {
 		// This comes first, so that the wait holds nothing that a small page needs.
-		largeGrant, err = b.waitForGrant(ctx, b.largePageMemory, caller, pageBuildSize, deadline)
+		largeGrant, err = b.waitForGrant(ctx, b.largePageMemory, caller, b.pageBuildSize, deadline)
 		if err != nil {
 			return nil, err
 		}
 	}
-	l, err := b.acquireUntil(ctx, caller, pageBuildSize, deadline)
+	l, err := b.acquireUntil(ctx, caller, b.pageBuildSize, deadline)
 	if err == nil {
 		l.largeGrant = largeGrant
 	} else if isLarge {
@@ -53,7 +60,7 @@ func (l *lease) tryKeepPage(size int) bool {
 	if size <= pageEncodingFactor*minPageSize {
 		return true
 	}
-	l.largeGrant = l.budget.largePageMemory.TryAcquire(int64(min(size, pageBuildSize)))
+	l.largeGrant = l.budget.largePageMemory.TryAcquire(min(int64(size), l.budget.pageBuildSize))
 	return l.largeGrant != nil
 }
 

@@ -88,7 +88,7 @@ func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	routes, err := g.findRoutes(interval)
+	routes, err := g.findRoutes(request.Context(), interval)
 	if err != nil {
 		return err
 	}
