@@ -21,4 +21,6 @@ func TestConstantsAreThoseInUse(t *testing.T) {
 	assert.Equal(t, kvclient.MaxValueSize, client.MaxValueSize)
 	assert.Equal(t, kvclient.MaxBatchMutations, client.MaxBatchMutations)
 	assert.Equal(t, kvclient.MaxBatchSize, client.MaxBatchSize)
+	assert.Equal(t, kvclient.MaxAtomicMutations, client.MaxAtomicMutations)
+	assert.Equal(t, kvclient.MaxAtomicSize, client.MaxAtomicSize)
 }

@@ -18,6 +18,10 @@ func convertMutations(mutations []Mutation) []kvclient.Mutation {
 	return unsafe.Slice((*kvclient.Mutation)(unsafe.SliceData(mutations)), len(mutations))
 }
 
+func convertFailures(failures []kvclient.Failure) []Failure {
+	return unsafe.Slice((*Failure)(unsafe.SliceData(failures)), len(failures))
+}
+
 func convertWriteOptions(options []WriteOption) []kvclient.WriteOption {
 	// A constant capacity keeps the slice on the caller's stack.
 	converted := make([]kvclient.WriteOption, 0, 1)

@@ -8,6 +8,12 @@ var (
 	ErrNotFound error
 	// ErrConditionFailed reports that a conditional write had no effect.
 	ErrConditionFailed error
+	// ErrNotInteger reports an Add to a value that is no decimal 64-bit integer. It wraps ErrConditionFailed.
+	ErrNotInteger error
+	// ErrOverflow reports an Add whose sum does not fit in an int64. It wraps ErrConditionFailed.
+	ErrOverflow error
+	// ErrNotAtomic reports a Commit whose tag spans partitions. It had no effect, and is not retryable.
+	ErrNotAtomic error
 	// ErrInvalidArgument reports a malformed call, which had no effect.
 	ErrInvalidArgument error
 	// ErrCheckpointMismatch reports a checkpoint of another cluster or other options, or one that
@@ -46,6 +52,9 @@ var (
 func init() {
 	ErrNotFound = kvclient.ErrNotFound
 	ErrConditionFailed = kvclient.ErrConditionFailed
+	ErrNotInteger = kvclient.ErrNotInteger
+	ErrOverflow = kvclient.ErrOverflow
+	ErrNotAtomic = kvclient.ErrNotAtomic
 	ErrInvalidArgument = kvclient.ErrInvalidArgument
 	ErrCheckpointMismatch = kvclient.ErrCheckpointMismatch
 	ErrTooLarge = kvclient.ErrTooLarge

@@ -8,10 +8,12 @@ import (
 
 // The limits of keys, values and batches. Sizes are in bytes.
 const (
-	MaxKeySize        = 4 << 10
-	MaxValueSize      = 1 << 20
-	MaxBatchMutations = 10_000
-	MaxBatchSize      = 16 << 20 // Of keys and values.
+	MaxKeySize         = 4 << 10
+	MaxValueSize       = 1 << 20
+	MaxBatchMutations  = 10_000
+	MaxBatchSize       = 16 << 20 // Of keys and values.
+	MaxAtomicMutations = 1000
+	MaxAtomicSize      = 4 << 20 // Of keys and values.
 )
 
 // Record is a key with its value and version.

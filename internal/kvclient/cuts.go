@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -233,20 +232,8 @@ func classifyCutError(refusal *pb.Error) error {
 	}
 }
 
-// checkCutsAreSupported keeps requests from the nodes of an earlier release. It trusts only a fresh directory that says no.
 func (c *Client) checkCutsAreSupported(ctx context.Context) error {
-	check := func() error {
-		return feature.Level(c.table.GetFeatureLevels().GetActive()).Require(feature.Level2, "a cut")
-	}
-	for state := c.newRetryState(); check() != nil; {
-		if err := c.waitForLookup(ctx, &state); err != nil {
-			return err
-		}
-		if err := check(); err != nil && state.lastErr == nil {
-			return wrapf(ErrCutsUnsupported, "%v", err)
-		}
-	}
-	return nil
+	return c.requireLevel2(ctx, "a cut", ErrCutsUnsupported)
 }
 
 func newCut(record *pb.Cut) Cut {

@@ -23,11 +23,28 @@ type operation struct {
 	reserve func(valueSize int) bool
 
 	version uint64
-	value   []byte
-	err     error
+	// sum is the result of an add.
+	sum   int64
+	value []byte
+	err   error
 }
 
 func (o *operation) getSize() int { return len(o.mutation.Key) + len(o.mutation.Value) }
+
+// recordResponse sets the result of a write.
+func (o *operation) recordResponse(response *pb.WriteResponse) {
+	ordinal := o.mutation.Ordinal
+	switch reason, hasFailed := response.FindFailure(ordinal); {
+	case reason == pb.FailureReason_FAILURE_REASON_NOT_INTEGER:
+		o.err = ErrNotInteger
+	case reason == pb.FailureReason_FAILURE_REASON_OVERFLOW:
+		o.err = ErrOverflow
+	case hasFailed:
+		o.err = ErrConditionFailed
+	case !o.mutation.CheckOnly:
+		o.version, o.sum = response.BaseVersion+uint64(ordinal), response.Details.GetSum(ordinal)
+	}
+}
 
 // copyArguments replaces the caller's key and value with copies.
 func (o *operation) copyArguments() {

@@ -104,12 +104,11 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 func (w *runWrite) recordResponse(recordCount int, response *pb.WriteResponse) {
 	w.result.Versions = slices.Grow(w.result.Versions, recordCount)
 	for ordinal := range uint32(recordCount) {
-		version := response.BaseVersion + uint64(ordinal)
-		if _, isSkipped := slices.BinarySearch(response.FailedOrdinals, ordinal); isSkipped {
-			version = 0
-			w.result.SkippedCount++
+		if _, hasFailed := response.FindFailure(ordinal); hasFailed {
+			w.result.addOutcome(0, ErrConditionFailed)
+		} else {
+			w.result.addOutcome(response.BaseVersion+uint64(ordinal), nil)
 		}
-		w.result.Versions = append(w.result.Versions, version)
 	}
 }
 
@@ -151,8 +150,7 @@ func (w *runWrite) recordOperations(operations []*operation) error {
 		if o.err != nil && !errors.Is(o.err, ErrConditionFailed) {
 			return o.err
 		}
-		w.result.Versions = append(w.result.Versions, o.version)
-		w.result.SkippedCount += toInt(o.err != nil)
+		w.result.addOutcome(o.version, o.err)
 	}
 	return nil
 }

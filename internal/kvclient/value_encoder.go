@@ -63,7 +63,7 @@ func (c *Client) startWrite(method wire.Method[*pb.WriteRequest, *pb.WriteRespon
 	}
 	isEncoded := values.mutations != nil && !values.hasFailed.Load()
 	if isEncoded {
-		method = wire.MethodWriteEncoded
+		method = wire.MethodWriteLevel2
 		request.Mutations, request.TableId, request.ValueChecksum = values.mutations, uint64(values.table.ID()), values.checksum
 		defer func() { request.Mutations, request.TableId, request.ValueChecksum = plain, 0, 0 }()
 	}

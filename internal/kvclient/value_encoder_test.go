@@ -14,7 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-// The mock nodes lack MethodWriteEncoded, as do those of a cluster that was restored to release 0.3.0.
+// The mock nodes lack MethodWriteLevel2, as do those of a cluster that was restored to release 0.3.0.
 func TestNodeWithoutEncodedWritesGetsPlainValuesAfterOneAttempt(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		value := []byte(strings.Repeat("a frequent value ", 20))

@@ -98,7 +98,9 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 	})
 	switch {
 	case err == nil:
-		recordWriteResults(operations, response)
+		for _, o := range operations {
+			o.recordResponse(response)
+		}
 	case errors.Is(err, errMultiplePartitions):
 		c.sendDivided(operations, state, func(part []*operation, state retryState) {
 			state.narrowPartRoute(c.locateOperation(part[0]))
@@ -151,6 +153,8 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	method := wire.MethodWrite
 	if request.LockChange.IsUnlock() {
 		method = wire.MethodUnlock
+	} else if request.NeedsLevel2() {
+		method = wire.MethodWriteLevel2
 	}
 	values := c.encodeValues(request)
 	for renewalCount := 0; ; renewalCount++ {
@@ -172,7 +176,8 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		if err == nil {
 			return response, c.observeWrite(e.watermark)
 		}
-		if errors.Is(err, errMultiplePartitions) {
+		// ErrNotAtomic holds for every attempt.
+		if errors.Is(err, errMultiplePartitions) || errors.Is(err, ErrNotAtomic) {
 			return nil, err
 		}
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
@@ -197,15 +202,5 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		}
 		// Meanwhile a partition with another clock may have changed the client's offset.
 		*id = c.newRequestIDWithOffset(clockOffsetMs)
-	}
-}
-
-func recordWriteResults(operations []*operation, response *pb.WriteResponse) {
-	for _, o := range operations {
-		if slices.Contains(response.FailedOrdinals, o.mutation.Ordinal) {
-			o.err = ErrConditionFailed
-		} else {
-			o.version = response.BaseVersion + uint64(o.mutation.Ordinal)
-		}
 	}
 }

@@ -17,7 +17,7 @@ type Writer struct {
 
 // Batch is Client.Batch.
 func (w Writer) Batch(ctx context.Context, mutations []Mutation) (BatchResult, error) {
-	return w.writeBatch(ctx, mutations, sumMutationSizes(mutations) >= minBulkSize)
+	return w.writeBatch(ctx, mutations, isBulkBatch(mutations))
 }
 
 // WriteBulkBatch is Batch as a bulk write at any size. A node slows bulk writes while it has others,

@@ -134,7 +134,7 @@ func TestValuesThatDecodeWronglyAreRefusedWithoutEffect(t *testing.T) {
 			request.Mutations, request.ValueChecksum = writecodec.Encode([]*pb.Mutation{{Key: key, Value: []byte(value)}}, table.GetMatcher())
 			edit(request)
 			for _, node := range c.Nodes {
-				if _, err := wire.MethodWriteEncoded.Call(c.Context(), pool, wire.Target{Address: node.Config.Listen}, request); err != nil {
+				if _, err := wire.MethodWriteLevel2.Call(c.Context(), pool, wire.Target{Address: node.Config.Listen}, request); err != nil {
 					errs = append(errs, pb.ToError(err))
 				}
 			}

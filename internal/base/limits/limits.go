@@ -14,8 +14,12 @@ const (
 	MaxBatchMutations = 10_000
 	// MaxBatchSize is the largest sum of key and value bytes in a user's batch.
 	MaxBatchSize = 16 << 20
-	// MaxWriteRequestSize is the largest sum of key and value bytes in one request to one
-	// partition, and so bounds a Raft entry. It admits one mutation of the largest size.
+	// MaxAtomicMutations is the largest number of mutations in an atomic batch.
+	MaxAtomicMutations = 1000
+	// MaxAtomicSize is the largest sum of key and value bytes in an atomic batch, and so bounds a Raft entry.
+	MaxAtomicSize = 4 << 20
+	// MaxWriteRequestSize is the largest sum of key and value bytes in any other request to one
+	// partition. It admits one mutation of the largest size.
 	MaxWriteRequestSize = MaxKeySize + MaxValueSize
 )
 

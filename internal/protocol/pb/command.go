@@ -145,6 +145,8 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.LockGeneration = f.integer
 	case 11<<3 | bytesTag:
 		r.OtherPartKeys = append(r.OtherPartKeys, f.bytes)
+	case 12<<3 | varintTag:
+		r.IsAtomic = f.integer != 0
 	case 76<<3 | fixed64Tag:
 		r.GrantToken = f.integer
 	case 95<<3 | varintTag:
@@ -177,6 +179,10 @@ func (m *Mutation) decodeField(f field) bool {
 		m.ExpectedVersion = f.integer
 	case 6<<3 | varintTag:
 		m.Ordinal = uint32(f.integer)
+	case 7<<3 | varintTag:
+		m.CheckOnly = f.integer != 0
+	case 8<<3 | varintTag:
+		m.Add = new(protowire.DecodeZigZag(f.integer))
 	case 105<<3 | varintTag:
 		m.RawSize = uint32(f.integer)
 	default:

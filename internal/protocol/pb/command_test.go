@@ -44,6 +44,7 @@ func populate(t *testing.T, message protoreflect.Message) {
 			protoreflect.EnumKind:    protoreflect.ValueOfEnum(1),
 			protoreflect.Uint32Kind:  protoreflect.ValueOfUint32(uint32(field.Number())),
 			protoreflect.Int64Kind:   protoreflect.ValueOfInt64(-int64(field.Number())),
+			protoreflect.Sint64Kind:  protoreflect.ValueOfInt64(-int64(field.Number()) << 40),
 			protoreflect.Uint64Kind:  protoreflect.ValueOfUint64(uint64(field.Number()) << 40),
 			protoreflect.Fixed64Kind: protoreflect.ValueOfUint64(uint64(field.Number()) << 40),
 			protoreflect.BytesKind:   protoreflect.ValueOfBytes([]byte(field.Name())),

@@ -1,6 +1,10 @@
 package pb
 
-import "github.com/telwick/telwick/internal/base/limits"
+import (
+	"cmp"
+
+	"github.com/telwick/telwick/internal/base/limits"
+)
 
 // ValidateKey returns a non-retryable error if key is empty or too large.
 func ValidateKey(key []byte) error {
@@ -26,6 +30,9 @@ func ValidateRecord(key, value []byte) error {
 func (r *WriteRequest) Validate() error {
 	if r.Kind() == WriteFence && r.LockChange == nil {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "the sequence %d is reserved for a fence, which has only a lock change", r.Sequence)
+	}
+	if r.IsAtomic && len(r.Mutations) == 0 {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "atomic write request has no mutations")
 	}
 	//exhaustive:enforce
 	switch r.Kind() {
@@ -62,12 +69,17 @@ func (r *WriteRequest) validateMutations() error {
 		if mutation.Condition < Condition_CONDITION_NONE || mutation.Condition > Condition_CONDITION_VERSION {
 			return Errorf(Code_CODE_INVALID_ARGUMENT, "mutation %d has the unknown condition %d", i, mutation.Condition)
 		}
-		if err := r.validateEncoding(mutation); err != nil {
+		if err := cmp.Or(r.validateEncoding(mutation), mutation.ValidateAction(r.IsAtomic)); err != nil {
 			return err
 		}
 		size += len(mutation.Key) + mutation.GetValueSize()
 	}
-	if size > limits.MaxWriteRequestSize {
+	switch {
+	case r.IsAtomic && size > limits.MaxAtomicSize:
+		return Errorf(Code_CODE_TOO_LARGE, "atomic batch has %d bytes; the limit is %d", size, limits.MaxAtomicSize)
+	case r.IsAtomic:
+		return validateAtomicKeys(r.Mutations)
+	case size > limits.MaxWriteRequestSize:
 		return Errorf(Code_CODE_TOO_LARGE, "write request has %d bytes; the limit is %d", size, limits.MaxWriteRequestSize)
 	}
 	return nil

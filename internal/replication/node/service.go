@@ -35,7 +35,7 @@ func newService(shared *shared) *service {
 
 func (s *service) register(server *wire.Server) {
 	wire.MethodWrite.HandleAsync(server, s.writeUnlessUnlock)
-	wire.MethodWriteEncoded.HandleAsync(server, s.writeUnlessUnlock)
+	wire.MethodWriteLevel2.HandleAsync(server, s.writeUnlessUnlock)
 	wire.MethodUnlock.HandleAsync(server, s.write)
 	wire.MethodGet.Handle(server, s.get)
 	wire.MethodGetUptime.Handle(server, s.getUptime)

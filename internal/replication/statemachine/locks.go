@@ -94,12 +94,12 @@ func newLockedError(lock *pb.WriteLock) *pb.Error {
 }
 
 // recordWrite marks the finished locks in which an applied request has had an effect.
-func (t *lockTable) recordWrite(request *pb.WriteRequest, failedOrdinals []uint32) {
-	if !t.hasFinished || len(failedOrdinals) >= request.CountRecords() {
+func (t *lockTable) recordWrite(request *pb.WriteRequest, unwrittenOrdinals []uint32) {
+	if !t.hasFinished || len(unwrittenOrdinals) >= request.CountRecords() {
 		return
 	}
 	for _, mutation := range request.Mutations {
-		if _, hasFailed := slices.BinarySearch(failedOrdinals, mutation.Ordinal); !hasFailed {
+		if _, isUnwritten := slices.BinarySearch(unwrittenOrdinals, mutation.Ordinal); !isUnwritten {
 			t.markModified(t.findLock(mutation.Key))
 		}
 	}

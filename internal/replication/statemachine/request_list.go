@@ -18,8 +18,8 @@ type requestList struct {
 	index   requestIndex
 	// hasFence is true if a record with pb.FenceSequence was added. Every write looks for one.
 	hasFence bool
-	// failedOrdinals has an entry only for a request with a failed condition.
-	failedOrdinals map[requestID][]uint32
+	// results has no empty value.
+	results map[requestID]mutationResults
 	// peakCount is the most records that the list has had. The array and the index keep the memory of their peak.
 	peakCount int
 	// isShared is true if copies of the list may exist. Its array, index and map are then immutable.
@@ -29,26 +29,29 @@ type requestList struct {
 }
 
 func newRequestList(records []*pb.RequestRecord) requestList {
-	list := requestList{records: make([]requestRecord, len(records)), failedOrdinals: map[requestID][]uint32{}}
+	list := requestList{records: make([]requestRecord, len(records)), results: map[requestID]mutationResults{}}
 	for i, exported := range records {
-		list.records[i], _ = importRecord(exported)
-		list.describeRecord(list.records[i].id, exported.FailedOrdinals)
+		record, results := importRecord(exported)
+		list.records[i] = record
+		list.describeRecord(record.id, results)
 	}
 	list.index = newRequestIndex(list.records)
 	return list
 }
 
-func importRecord(exported *pb.RequestRecord) (record requestRecord, failedOrdinals []uint32) {
-	return requestRecord{requestID{exported.ClientId, exported.Sequence}, exported.IssuedAt, exported.BaseVersion}, exported.FailedOrdinals
+func importRecord(exported *pb.RequestRecord) (record requestRecord, results mutationResults) {
+	return requestRecord{requestID{exported.ClientId, exported.Sequence}, exported.IssuedAt, exported.BaseVersion},
+		mutationResults{exported.FailedOrdinals, exported.Details}
 }
 
 // appendExported appends the records with the indexes in [first, limit) to exported.
 func (l *requestList) appendExported(exported []*pb.RequestRecord, first, limit int) []*pb.RequestRecord {
 	storage := make([]pb.RequestRecord, limit-first)
 	for i, record := range l.records[first:limit] {
+		results := l.results[record.id]
 		storage[i] = pb.RequestRecord{
 			ClientId: record.id.clientID, Sequence: record.id.sequence, IssuedAt: record.issuedAt,
-			BaseVersion: record.baseVersion, FailedOrdinals: l.failedOrdinals[record.id],
+			BaseVersion: record.baseVersion, FailedOrdinals: results.failedOrdinals, Details: results.details,
 		}
 		exported = append(exported, &storage[i])
 	}
@@ -63,29 +66,29 @@ func (l *requestList) findResult(id requestID) (result writeResult, isFound bool
 	if record == nil {
 		return writeResult{}, false
 	}
-	return writeResult{baseVersion: record.baseVersion, failedOrdinals: l.failedOrdinals[id]}, true
+	return writeResult{baseVersion: record.baseVersion, mutationResults: l.results[id]}, true
 }
 
 // addRecord requires a list that is not shared.
-func (l *requestList) addRecord(record requestRecord, failedOrdinals []uint32) {
+func (l *requestList) addRecord(record requestRecord, results mutationResults) {
 	if l.index.isFull() {
 		l.index = newRequestIndex(l.records)
 	}
 	l.index.add(record.id)
 	l.records = append(l.records, record)
-	l.describeRecord(record.id, failedOrdinals)
+	l.describeRecord(record.id, results)
 }
 
-func (l *requestList) describeRecord(id requestID, failedOrdinals []uint32) {
+func (l *requestList) describeRecord(id requestID, results mutationResults) {
 	l.peakCount, l.hasFence = max(l.peakCount, len(l.records)), l.hasFence || id.sequence == pb.FenceSequence
-	if len(failedOrdinals) > 0 {
-		l.failedOrdinals[id] = failedOrdinals
+	if !results.isEmpty() {
+		l.results[id] = results
 	}
 }
 
 func (l *requestList) removeOldest() {
 	if !l.isShared {
-		delete(l.failedOrdinals, l.records[0].id)
+		delete(l.results, l.records[0].id)
 	}
 	l.records = l.records[1:]
 }

@@ -13,9 +13,10 @@ const (
 	retentionMilliseconds = 30_000
 	minRecordCount        = 256
 	// maxTableWeight bounds the table. A record weighs 1, plus 1 for each ordinalsPerWeight
-	// failed ordinals.
-	maxTableWeight    = 1 << 15
-	ordinalsPerWeight = 16
+	// failed ordinals. Details weigh detailsWeight, and each sum like ordinalsPerSum ordinals.
+	maxTableWeight                = 1 << 15
+	ordinalsPerWeight             = 16
+	detailsWeight, ordinalsPerSum = 2, 4
 
 	// MaxClockLeadMilliseconds is how far the issue time of a request may be ahead of the time in its entry.
 	MaxClockLeadMilliseconds = 5_000
@@ -79,21 +80,21 @@ func (t *requestTable) findResult(id requestID) (result writeResult, isApplied b
 	return result, isApplied
 }
 
-func (t *requestTable) addRecord(record requestRecord, failedOrdinals []uint32) {
+func (t *requestTable) addRecord(record requestRecord, results mutationResults) {
 	if len(t.lists) == 0 || t.lists[len(t.lists)-1].isShared {
 		t.lists = append(t.lists, newRequestList(nil))
 	}
-	t.lists[len(t.lists)-1].addRecord(record, failedOrdinals)
+	t.lists[len(t.lists)-1].addRecord(record, results)
 	t.recordCount++
-	t.weight += computeWeight(failedOrdinals)
+	t.weight += computeWeight(results)
 }
 
 // addList requires a list that is not empty, and from which no record has been removed.
 func (t *requestTable) addList(list requestList) {
 	t.lists, t.recordCount = append(t.lists, list), t.recordCount+len(list.records)
-	t.weight += len(list.records) - len(list.failedOrdinals)
-	for _, failedOrdinals := range list.failedOrdinals {
-		t.weight += computeWeight(failedOrdinals)
+	t.weight += len(list.records) - len(list.results)
+	for _, results := range list.results {
+		t.weight += computeWeight(results)
 	}
 }
 
@@ -106,7 +107,7 @@ func (t *requestTable) evictRecords(applied *pb.AppliedState, commandTime int64)
 	for t.isOldestExpired(commandTime) || t.weight > maxTableWeight {
 		list := &t.lists[0]
 		oldest := list.records[0]
-		t.weight -= computeWeight(list.failedOrdinals[oldest.id])
+		t.weight -= computeWeight(list.results[oldest.id])
 		t.recordCount, t.storedCount = t.recordCount-1, max(t.storedCount-1, 0)
 		applied.EvictedCount++
 		applied.EvictionFloor = max(applied.EvictionFloor, oldest.issuedAt)
@@ -120,7 +121,13 @@ func (t *requestTable) evictRecords(applied *pb.AppliedState, commandTime int64)
 	}
 }
 
-func computeWeight(failedOrdinals []uint32) int { return 1 + len(failedOrdinals)/ordinalsPerWeight }
+func computeWeight(results mutationResults) int {
+	if results.details == nil {
+		return 1 + len(results.failedOrdinals)/ordinalsPerWeight
+	}
+	ordinalCount := len(results.failedOrdinals) + len(results.details.FailureReasons) + ordinalsPerSum*len(results.details.Sums)
+	return 1 + detailsWeight + ordinalCount/ordinalsPerWeight
+}
 
 // IsEvictionDue reports whether the deduplication table has records that have expired at now, in Unix
 // milliseconds, and no write has come to evict them. A command with EvictsRequests does.

@@ -115,7 +115,7 @@ func TestSharedRequestRecordsBehaveLikeCopies(t *testing.T) {
 			}
 			failedOrdinals := make([]uint32, random.IntN(20)/19*ordinalsPerWeight)
 			for _, state := range []*State{states[i], twins[i]} {
-				state.requests.addRecord(record, failedOrdinals)
+				state.requests.addRecord(record, mutationResults{failedOrdinals: failedOrdinals})
 				state.requests.evictRecords(state.applied, now)
 			}
 		}

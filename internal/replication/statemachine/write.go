@@ -17,9 +17,9 @@ type Outcome struct {
 
 // writeResult is an Outcome without its messages, which only the leader needs.
 type writeResult struct {
-	baseVersion    uint64
-	failedOrdinals []uint32
-	rejection      *pb.Error
+	baseVersion uint64
+	mutationResults
+	rejection *pb.Error
 }
 
 // ApplyWrite adds the effects of request to batch. commandTime is the leader's clock in the
@@ -32,7 +32,7 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 		return Outcome{Rejection: result.rejection}, err
 	}
 	return Outcome{Response: &pb.WriteResponse{BaseVersion: result.baseVersion, FailedOrdinals: result.failedOrdinals,
-		Watermark: s.history.AddHead(watermark)}}, nil
+		Details: result.details, Watermark: s.history.AddHead(watermark)}}, nil
 }
 
 // executeWrite is ApplyWrite without a response.
@@ -51,42 +51,46 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	if rejection := s.checkAtomicity(request); rejection != nil {
+		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
+	}
 	if rejection := s.checkWriteAccess(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
 	if rejection := s.table.checkRequest(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
-	var failedOrdinals []uint32
+	var results mutationResults
 	var err error
 	//exhaustive:enforce
 	switch request.Kind() {
 	case pb.WriteMutations:
-		failedOrdinals, err = s.applyMutations(batch, request)
+		results, err = s.applyMutations(batch, request)
 	case pb.WriteRun:
-		failedOrdinals, err = s.applyRun(batch, request)
+		results.failedOrdinals, err = s.applyRun(batch, request)
 	case pb.WriteLockChange:
-		failedOrdinals = s.applyLockChange(request)
+		results.failedOrdinals = s.applyLockChange(request)
 	case pb.WriteFence:
 		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
-		failedOrdinals = s.applyLockChange(request)
+		results.failedOrdinals = s.applyLockChange(request)
 	case pb.WriteGrant:
 	}
 	if err != nil {
 		return writeResult{}, err
 	}
-	s.locks.recordWrite(request, failedOrdinals)
+	unwrittenOrdinals := results.listUnwrittenOrdinals(request)
+	s.locks.recordWrite(request, unwrittenOrdinals)
 	s.applied.WriteTime = commandTime
 	batch.ObserveWriteTime(commandTime)
 	s.history.addWrite(record.id, s.applied.NextVersion, s.applied.Term, commandTime)
-	s.recent.addRequest(request, record.baseVersion, s.applied.NextVersion, failedOrdinals)
-	s.requests.addRecord(record, failedOrdinals)
+	s.recent.addRequest(request, record.baseVersion, s.applied.NextVersion, unwrittenOrdinals)
+	s.requests.addRecord(record, results)
 	s.requests.evictRecords(s.applied, commandTime)
-	return writeResult{baseVersion: record.baseVersion, failedOrdinals: failedOrdinals}, nil
+	return writeResult{baseVersion: record.baseVersion, mutationResults: results}, nil
 }
 
 // CheckOwnership returns NOT_OWNER if a key or the interval of request reaches outside span, which is
-// the span of descriptor.
+// the span of descriptor. Only the first key of an atomic request counts; see checkAtomicity.
 func CheckOwnership(descriptor *pb.Descriptor, span storage.Span, request *pb.WriteRequest) *pb.Error {
 	if containsRequest(span.Interval, request) {
 		return nil
@@ -99,7 +103,11 @@ func containsRequest(owned position.Interval, request *pb.WriteRequest) bool {
 		interval := request.Interval()
 		return owned.Intersect(interval) == interval
 	}
-	return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
+	mutations := request.Mutations
+	if request.IsAtomic {
+		mutations = mutations[:1]
+	}
+	return !slices.ContainsFunc(mutations, func(mutation *pb.Mutation) bool {
 		return !owned.ContainsKey(position.HashKey(mutation.Key), mutation.Key)
 	})
 }
@@ -117,28 +125,6 @@ func (s *State) checkIssueTime(request *pb.WriteRequest, commandTime int64) *pb.
 	return rejection
 }
 
-func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
-	baseVersion := s.applied.NextVersion
-	for _, mutation := range request.Mutations {
-		hash, version := position.HashKey(mutation.Key), baseVersion+uint64(mutation.Ordinal)
-		s.applied.NextVersion = version + 1
-		isSatisfied, err := s.evaluateCondition(batch, hash, mutation)
-		switch {
-		case err != nil:
-			return nil, fmt.Errorf("evaluate a condition in partition %d: %w", s.descriptor.PartitionId, err)
-		case !isSatisfied:
-			failedOrdinals = append(failedOrdinals, mutation.Ordinal)
-		case mutation.Delete:
-			batch.Delete(s.span.Keyspace, hash, mutation.Key)
-		case mutation.RawSize != 0:
-			batch.PutEncoded(s.span.Keyspace, hash, mutation.Key, storage.EncodedValue{Codes: mutation.Value, Size: int(mutation.RawSize), Table: s.GetSharedTable().Table}, version)
-		default:
-			batch.Put(s.span.Keyspace, hash, mutation.Key, mutation.Value, version)
-		}
-	}
-	return failedOrdinals, nil
-}
-
 func (s *State) applyRun(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
 	run := storage.Run{
 		Span:   storage.Span{Keyspace: s.span.Keyspace, Interval: request.Run.Interval()},
@@ -150,17 +136,6 @@ func (s *State) applyRun(batch *storage.Batch, request *pb.WriteRequest) (failed
 		return nil, fmt.Errorf("apply a run in partition %d: %w", s.descriptor.PartitionId, err)
 	}
 	return failedOrdinals, nil
-}
-
-func (s *State) evaluateCondition(batch *storage.Batch, hash uint64, mutation *pb.Mutation) (bool, error) {
-	if mutation.Condition == pb.Condition_CONDITION_NONE {
-		return true, nil
-	}
-	version, err := batch.GetVersion(s.span.Keyspace, hash, mutation.Key)
-	if mutation.Condition == pb.Condition_CONDITION_ABSENT {
-		return version == 0, err
-	}
-	return version != 0 && version == mutation.ExpectedVersion, err
 }
 
 // GetPartitionTime returns an issued_at that the partition accepts when its leader's clock is now.

@@ -1,0 +1,46 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Commit applies mutations, which have distinct keys of one tag, at one moment or not at all. If any fails, the error is that
+// of the first failure, and the result has only Failures and SkippedCount.
+//
+// The request is never merged, divided or partly resent. Every attempt goes to the owner of the first key, which after a
+// split still has the result of an earlier attempt.
+func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult, error) {
+	operations, err := newOperations(mutations, isBulkBatch(mutations))
+	if err != nil || len(operations) == 0 {
+		return BatchResult{}, err
+	}
+	request := &pb.WriteRequest{IsAtomic: true, IsBulk: operations[0].isBulk, Mutations: make([]*pb.Mutation, len(operations))}
+	for i := range operations {
+		request.Mutations[i] = &operations[i].mutation
+	}
+	if err := request.Validate(); err != nil {
+		return BatchResult{}, classifyError(err)
+	}
+	if err := c.requireLevel2(ctx, "an atomic batch", ErrInvalidArgument); err != nil {
+		return BatchResult{}, err
+	}
+	c.callers.addCalls(1)
+	defer c.callers.addCalls(-1)
+	id, state := c.newRequestID(), c.newRetryState()
+	response, err := c.sendWriteRequest(ctx, request, &id, &state, func() (*pb.Route, error) { return c.locateOperation(&operations[0]), nil })
+	if err != nil {
+		return BatchResult{}, err
+	}
+	for i := range operations {
+		operations[i].recordResponse(response)
+	}
+	result := collectResults(operations)
+	if len(result.Failures) > 0 {
+		result.Versions, result.Sums = nil, nil
+		return result, fmt.Errorf("no mutation is applied: mutation %d: %w", result.Failures[0].Index, result.Failures[0].Err)
+	}
+	return result, nil
+}
