@@ -22,5 +22,7 @@ func TestConstantsAreThoseInUse(t *testing.T) {
 	assert.Equal(t, kvclient.MaxBatchMutations, client.MaxBatchMutations)
 	assert.Equal(t, kvclient.MaxBatchSize, client.MaxBatchSize)
 	assert.Equal(t, kvclient.MaxAtomicMutations, client.MaxAtomicMutations)
+	assert.Equal(t, kvclient.MaxGetManyKeys, client.MaxGetManyKeys)
+	assert.Equal(t, kvclient.MaxGetManySize, client.MaxGetManySize)
 	assert.Equal(t, kvclient.MaxAtomicSize, client.MaxAtomicSize)
 }

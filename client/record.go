@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 
 	"github.com/telwick/telwick/internal/kvclient"
 )
@@ -14,6 +15,8 @@ const (
 	MaxBatchSize       = 16 << 20 // Of keys and values.
 	MaxAtomicMutations = 1000
 	MaxAtomicSize      = 4 << 20 // Of keys and values.
+	MaxGetManyKeys     = 1000
+	MaxGetManySize     = 16 << 20 // Of values.
 )
 
 // Record is a key with its value and version.
@@ -31,6 +34,23 @@ type Record struct {
 func (c *Client) Get(ctx context.Context, key []byte) (Record, error) {
 	record, err := c.inner.Get(ctx, key)
 	return Record(record), err
+}
+
+// GetMany returns the record of each of keys, in their order, or nil if it is absent. Each is read as by
+// Get, and the keys of one tag at one moment, unless that tag spans partitions. It fails with
+// ErrTooLarge above MaxGetManyKeys or MaxGetManySize.
+func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]*Record, error) {
+	records, err := c.inner.GetMany(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	present := make([]*Record, len(records))
+	for i := range records {
+		if records[i].Version != 0 {
+			present[i] = (*Record)(&records[i])
+		}
+	}
+	return present, nil
 }
 
 // WriteOption makes a write conditional. A write takes at most one.
@@ -53,4 +73,19 @@ func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOpt
 // Delete removes key. Without a condition, it succeeds whether or not the key is present.
 func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption) error {
 	return c.inner.Delete(ctx, key, convertWriteOptions(options)...)
+}
+
+// DeleteResult counts the keys of a DeletePrefix.
+type DeleteResult struct {
+	DeletedCount int
+	// HeldCount is the number of keys that a legal hold has kept.
+	HeldCount int
+}
+
+// DeletePrefix deletes the keys that start with prefix, which must contain a whole {tag}. It is not atomic:
+// a key that is written meanwhile may remain. After an error, the result counts the keys that are known to
+// be deleted, and another call continues.
+func (c *Client) DeletePrefix(ctx context.Context, prefix []byte) (DeleteResult, error) {
+	result, err := c.inner.DeletePrefix(ctx, prefix, math.MaxInt)
+	return DeleteResult(result), err
 }

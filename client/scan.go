@@ -16,6 +16,9 @@ type ScanOptions struct {
 	// Prefix selects the keys that start with it. If it contains a whole {tag}, only that tag's
 	// positions are read; any other prefix filters the whole range.
 	Prefix []byte
+	// StartKey, unless it is empty, starts the range at the position of that key, which may be absent. If Prefix
+	// contains a whole {tag}, StartKey must have the same one.
+	StartKey []byte
 	// KeysOnly omits values.
 	KeysOnly bool
 	// ValueDigests replaces each value of 32 bytes or more with its SHA-256, so that values can be
@@ -36,6 +39,7 @@ func (o *ScanOptions) convert() kvclient.ScanOptions {
 	return kvclient.ScanOptions{
 		Interval:     o.Interval,
 		Prefix:       o.Prefix,
+		StartKey:     o.StartKey,
 		KeysOnly:     o.KeysOnly,
 		ValueDigests: o.ValueDigests,
 		PageRecords:  o.PageRecords,
@@ -100,7 +104,7 @@ func (p *Page) Release() {
 }
 
 // ReadPage returns the page that starts at from, which must be in the requested range or at its
-// end. The caller owns the page. Only Page.Done ends a scan.
+// end, or at options.StartKey if that is later. The caller owns the page. Only Page.Done ends a scan.
 func (c *Client) ReadPage(ctx context.Context, from position.Position, options ScanOptions) (*Page, error) {
 	page, err := c.inner.ReadPage(ctx, from, options.convert())
 	return convertPage(page), err

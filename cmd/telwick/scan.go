@@ -27,10 +27,10 @@ func init() { registerCommand(newScanCommand) }
 const maxUnmonitoredLimit = 1000
 
 type scanFlags struct {
-	parameters          scanrange.Parameters
-	prefix, cutID       string
-	keysOnly, countOnly bool
-	workers, limit      int
+	parameters              scanrange.Parameters
+	prefix, startKey, cutID string
+	keysOnly, countOnly     bool
+	workers, limit          int
 }
 
 func newScanCommand() *cobra.Command {
@@ -47,6 +47,7 @@ same --end, --segment, --prefix and --cut. No token is printed if the range ende
 	addRateFlag(command, &control.MaxRate)
 	var scan scanFlags
 	command.Flags().StringVar(&scan.parameters.Token, "token", "", "start at this token")
+	command.Flags().StringVar(&scan.startKey, "start-key", "", "start at the position of this `KEY`, which may be absent")
 	command.Flags().StringVar(&scan.parameters.End, "end", "", "stop before this token")
 	command.Flags().StringVar(&scan.parameters.Segment, "segment", "", "read only segment `I/N`: interval I of N equal hash intervals, counted from 0")
 	command.Flags().StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
@@ -70,7 +71,7 @@ same --end, --segment, --prefix and --cut. No token is printed if the range ende
 }
 
 func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job.Process, stdout, stderr io.Writer) error {
-	f.parameters.Prefix = []byte(f.prefix)
+	f.parameters.Prefix, f.parameters.StartKey = []byte(f.prefix), []byte(f.startKey)
 	unread, err := f.parameters.Resolve()
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ func (c *Client) GetReserving(ctx context.Context, key []byte, reserve func(valu
 // sendGets sets the result of every operation. A response may answer only the first keys.
 func (c *Client) sendGets(ctx context.Context, operations []*operation, state retryState) {
 	for len(operations) > 0 {
-		results, err := c.exchangeGets(ctx, operations, &state)
+		response, err := c.exchangeGets(ctx, operations, 0, &state)
 		if errors.Is(err, errMultiplePartitions) {
 			c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendGets(ctx, part, state) })
 			return
@@ -43,6 +43,7 @@ func (c *Client) sendGets(ctx context.Context, operations []*operation, state re
 			failOperations(operations, err)
 			return
 		}
+		results := response.Results
 		for i, result := range results {
 			operations[i].setGetResult(result)
 		}
@@ -78,8 +79,9 @@ func (o *operation) setGetResult(result *pb.GetResult) {
 	}
 }
 
-func (c *Client) exchangeGets(ctx context.Context, operations []*operation, state *retryState) ([]*pb.GetResult, error) {
-	request := &pb.GetRequest{Keys: make([][]byte, len(operations))}
+// exchangeGets sends one request. maxTotalSize is GetRequest.MaxTotalSize.
+func (c *Client) exchangeGets(ctx context.Context, operations []*operation, maxTotalSize int, state *retryState) (*pb.GetResponse, error) {
+	request := &pb.GetRequest{Keys: make([][]byte, len(operations)), MaxTotalSize: uint32(maxTotalSize)}
 	for i, o := range operations {
 		request.Keys[i] = o.mutation.Key
 	}
@@ -95,5 +97,5 @@ func (c *Client) exchangeGets(ctx context.Context, operations []*operation, stat
 	if count := len(response.GetResults()); err == nil && (count == 0 || count > len(operations)) {
 		return nil, wrapf(ErrUnavailable, "the response has %d results for %d keys", count, len(operations))
 	}
-	return response.GetResults(), err
+	return response, err
 }

@@ -1,2 +1,2 @@
-// Package tags tests what holds for the keys of one tag, on virtual time: no split divides a small tag, and reads of several keys see one state.
+// Package tags tests on virtual time that no split divides a small tag, and that a deletion by prefix survives faults.
 package tags

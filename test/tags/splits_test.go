@@ -81,7 +81,6 @@ func TestSplitsBySizeDivideOnlyATagAboveTheSetting(t *testing.T) {
 		putTag(c, "large", 500)
 		putTag(c, "small", 100)
 		time.Sleep(30 * time.Second)
-		// The estimate of the tag's size stays above the setting after these deletions.
 		for i := range 220 {
 			require.NoError(t, c.Store.Delete(t.Context(), formatKey("large", i)))
 		}

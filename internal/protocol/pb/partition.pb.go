@@ -1776,8 +1776,11 @@ type GetRequest struct {
 	// With watermark_position: asks for GetResponse.locks.
 	ListsLocks bool `protobuf:"varint,4,opt,name=lists_locks,json=listsLocks,proto3" json:"lists_locks,omitempty"`
 	// With watermark_position: a shared head, for GetResponse.head_verdict. Without a branch, head_version is a value of the counter.
-	HeadBranchId  uint64 `protobuf:"fixed64,5,opt,name=head_branch_id,json=headBranchId,proto3" json:"head_branch_id,omitempty"`
-	HeadVersion   uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
+	HeadBranchId uint64 `protobuf:"fixed64,5,opt,name=head_branch_id,json=headBranchId,proto3" json:"head_branch_id,omitempty"`
+	HeadVersion  uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
+	// Unless it is 0, adjacent keys with equal hashes are read at one moment, and the response has every key.
+	// The request fails with TOO_LARGE if their values have more bytes than this.
+	MaxTotalSize  uint32 `protobuf:"varint,7,opt,name=max_total_size,json=maxTotalSize,proto3" json:"max_total_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1857,13 @@ func (x *GetRequest) GetHeadVersion() uint64 {
 	return 0
 }
 
+func (x *GetRequest) GetMaxTotalSize() uint32 {
+	if x != nil {
+		return x.MaxTotalSize
+	}
+	return 0
+}
+
 type GetResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the key is absent.
@@ -1914,10 +1924,12 @@ type GetResponse struct {
 	Results   []*GetResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	Watermark *Watermark   `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// All locks of the partition, sorted.
-	Locks         []*WriteLock `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
-	HeadVerdict   HeadVerdict  `protobuf:"varint,4,opt,name=head_verdict,json=headVerdict,proto3,enum=telwick.internal.HeadVerdict" json:"head_verdict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Locks       []*WriteLock `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
+	HeadVerdict HeadVerdict  `protobuf:"varint,4,opt,name=head_verdict,json=headVerdict,proto3,enum=telwick.internal.HeadVerdict" json:"head_verdict,omitempty"`
+	// Confirms GetRequest.max_total_size, which a node of release 0.3.0 ignores.
+	HasReadTagsAtOnce bool `protobuf:"varint,5,opt,name=has_read_tags_at_once,json=hasReadTagsAtOnce,proto3" json:"has_read_tags_at_once,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -1976,6 +1988,13 @@ func (x *GetResponse) GetHeadVerdict() HeadVerdict {
 		return x.HeadVerdict
 	}
 	return HeadVerdict_HEAD_VERDICT_UNKNOWN
+}
+
+func (x *GetResponse) GetHasReadTagsAtOnce() bool {
+	if x != nil {
+		return x.HasReadTagsAtOnce
+	}
+	return false
 }
 
 type ListHoldsResponse struct {
@@ -3480,7 +3499,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\adetails\x18\x04 \x01(\v2\x1e.telwick.internal.WriteDetailsR\adetails\x12\x1f\n" +
 	"\vgrant_token\x18K \x01(\x06R\n" +
 	"grantToken\x12.\n" +
-	"\x13shared_table_digest\x18i \x01(\x06R\x11sharedTableDigest\"\xdc\x01\n" +
+	"\x13shared_table_digest\x18i \x01(\x06R\x11sharedTableDigest\"\x82\x02\n" +
 	"\n" +
 	"GetRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
@@ -3489,15 +3508,17 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vlists_locks\x18\x04 \x01(\bR\n" +
 	"listsLocks\x12$\n" +
 	"\x0ehead_branch_id\x18\x05 \x01(\x06R\fheadBranchId\x12!\n" +
-	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\";\n" +
+	"\fhead_version\x18\x06 \x01(\x04R\vheadVersion\x12$\n" +
+	"\x0emax_total_size\x18\a \x01(\rR\fmaxTotalSize\";\n" +
 	"\tGetResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xf4\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa6\x02\n" +
 	"\vGetResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x121\n" +
 	"\x05locks\x18\x03 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x12@\n" +
-	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"~\n" +
+	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\x120\n" +
+	"\x15has_read_tags_at_once\x18\x05 \x01(\bR\x11hasReadTagsAtOnce\"~\n" +
 	"\x11ListHoldsResponse\x12.\n" +
 	"\x04page\x18\x01 \x01(\v2\x1a.telwick.internal.HoldPageR\x04page\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xdf\x04\n" +

@@ -3,6 +3,8 @@
 package scanrange
 
 import (
+	"bytes"
+
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -10,10 +12,11 @@ import (
 
 // Parameters holds the text that a user gave. An empty field has its default.
 type Parameters struct {
-	Token   string
-	End     string
-	Segment string
-	Prefix  []byte
+	Token    string
+	End      string
+	Segment  string
+	Prefix   []byte
+	StartKey []byte
 }
 
 // Resolve returns the unread part of the range. If that is empty, its End is still a position whose
@@ -31,6 +34,9 @@ func (p Parameters) Resolve() (position.Interval, error) {
 	if p.End == "" && !unread.IsEmpty() {
 		requested = unread
 	}
+	if unread, err = ApplyStartKey(unread, p.Prefix, p.StartKey); err != nil {
+		return position.Interval{}, err
+	}
 	if p.Token != "" {
 		from, err := position.ParseToken(p.Token)
 		if err != nil {
@@ -46,6 +52,24 @@ func (p Parameters) Resolve() (position.Interval, error) {
 		return position.Interval{Start: requested.End, End: requested.End}, nil
 	}
 	return unread, nil
+}
+
+// ApplyStartKey returns the part of interval from the position of startKey, or all of it if startKey is empty.
+//
+// A key without the tag of prefix is refused: its hash would select either all keys of that tag or none.
+func ApplyStartKey(interval position.Interval, prefix, startKey []byte) (position.Interval, error) {
+	if len(startKey) == 0 {
+		return interval, nil
+	}
+	if len(startKey) > limits.MaxKeySize {
+		return interval, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the start key has %d bytes; the limit is %d", len(startKey), limits.MaxKeySize)
+	}
+	prefixTag, hasTag := position.FindTag(prefix)
+	if keyTag, _ := position.FindTag(startKey); hasTag && !bytes.Equal(keyTag, prefixTag) {
+		return interval, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the start key %.80q lacks the tag of the prefix %.80q; give the whole key", startKey, prefix)
+	}
+	interval.Start = position.Min(position.Max(interval.Start, position.OfKey(startKey)), interval.End)
+	return interval, nil
 }
 
 // parseRange returns the part of the segment that precedes the end.

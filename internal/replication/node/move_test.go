@@ -106,7 +106,7 @@ func TestPageAfterRemovalIsRefused(t *testing.T) {
 		_, _, _, err = reader.ReadPage(position.All(), storage.PageOptions{})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_NOT_OWNER), "error: %v", err)
 		require.Nil(t, pb.ToError(err).Routes[0].Partition.FindMemberOnNode(2))
-		_, err = reader.readKeys(t.Context(), [][]byte{[]byte(keys[0])})
+		_, err = reader.readKeys(t.Context(), &pb.GetRequest{Keys: [][]byte{[]byte(keys[0])}})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_NOT_OWNER), "error of a point read: %v", err)
 	})
 }

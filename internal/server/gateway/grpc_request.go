@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/server/gateway/grpcinternal"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
@@ -119,6 +120,9 @@ func decodeRequest(data []byte, request proto.Message) error {
 	batch, isBatch := request.(*telwickv1.BatchRequest)
 	if isBatch && pb.CountFields(data) > limits.MaxBatchMutations {
 		return errTooManyMutations
+	}
+	if _, isGetMany := request.(*telwickv1.GetManyRequest); isGetMany && pb.CountFields(data) > kvclient.MaxGetManyKeys {
+		return errTooManyKeys
 	}
 	if err := proto.Unmarshal(data, request); err != nil {
 		return newInvalidError("decode request: %v", err)

@@ -50,6 +50,8 @@ var httpRoutes = map[string]map[string]httpRoute{
 		http.MethodPut:    {"renew_cut", wire.RoleRead, requestParts{hasQuery: true}, (*Gateway).serveRenewCut},
 		http.MethodDelete: {"delete_cut", wire.RoleRead, requestParts{}, (*Gateway).serveDeleteCut},
 	},
+	"/v1/get":     {http.MethodPost: {"get_many", wire.RoleRead, requestParts{hasBody: true}, (*Gateway).serveGetMany}},
+	"/v1/prefix":  {http.MethodDelete: {"delete_prefix", wire.RoleWrite, requestParts{hasQuery: true}, (*Gateway).serveDeletePrefix}},
 	"/v1/batch":   {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
 	"/v1/scan":    {http.MethodGet: {"scan", wire.RoleRead, queryParts, (*Gateway).serveScan}},
 	"/v1/changes": {http.MethodGet: {"changes", wire.RoleRead, queryParts, (*Gateway).serveChanges}},

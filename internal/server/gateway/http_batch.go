@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -53,11 +52,7 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
 // and stops at the limits on their number and size.
 func decodeBatch(body io.Reader) (mutations []kvclient.Mutation, err error) {
-	reader := bufio.NewReaderSize(body, batchReadSize)
-	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
-		_, _ = reader.Discard(len(prefix))
-	}
-	text := &mutationTextReader{source: reader}
+	text := &mutationTextReader{source: skipByteOrderMark(body)}
 	decoder := jsontext.NewDecoder(text, batchOptions)
 	if err := expectTokens(decoder, jsontext.BeginObject, jsontext.String("mutations"), jsontext.BeginArray); err != nil {
 		return nil, err

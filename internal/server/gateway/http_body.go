@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"net/http"
@@ -66,4 +67,13 @@ func discardBody(request *http.Request) {
 	if request.Header.Get("Expect") == "" && request.ContentLength <= maxDiscardSize {
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardSize)
 	}
+}
+
+// skipByteOrderMark returns a buffered reader of a JSON body.
+func skipByteOrderMark(body io.Reader) io.Reader {
+	reader := bufio.NewReaderSize(body, batchReadSize)
+	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
+		_, _ = reader.Discard(len(prefix))
+	}
+	return reader
 }

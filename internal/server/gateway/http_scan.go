@@ -98,6 +98,8 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 		request.Segment = value
 	case "prefix":
 		request.Prefix = []byte(value)
+	case "start_key":
+		request.StartKey = []byte(value)
 	case "limit":
 		request.Limit, err = parseUpperBound(value)
 	case "max_bytes":
@@ -107,7 +109,7 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 	case "cut":
 		request.Cut, err = parseCutParameter(value)
 	default:
-		err = errors.New("expected token, end, segment, prefix, limit, max_bytes, keys_only or cut")
+		err = errors.New("expected token, end, segment, prefix, start_key, limit, max_bytes, keys_only or cut")
 	}
 	return err
 }
@@ -124,13 +126,18 @@ func parseUpperBound(text string) (uint32, error) {
 
 // estimateJSONSize returns an upper bound of the size of appendJSONPage's output.
 func estimateJSONSize(page *kvclient.Page, metadata pageMetadata) int {
-	const recordSyntaxSize = len(`{"key":"===","value":"===","version":"18446744073709551615"},`)
 	const recoverySyntaxSize = len(`{"start":"","end":"","epoch":"18446744073709551615"},`)
 	size := 256 + len(metadata.history) + len(page.ClusterID) + 2*len(page.Interval.End.Key()) + len(metadata.nextOwner.GetHttpAddress())
 	for _, recovery := range metadata.recoveries {
 		size += recoverySyntaxSize + len(recovery.Start) + len(recovery.End)
 	}
-	for _, record := range page.Records {
+	return size + estimateJSONRecordsSize(page.Records)
+}
+
+// estimateJSONRecordsSize returns an upper bound of what appendJSONRecord adds for records.
+func estimateJSONRecordsSize(records []kvclient.Record) (size int) {
+	const recordSyntaxSize = len(`{"key":"===","value":"===","version":"18446744073709551615"},`)
+	for _, record := range records {
 		size += recordSyntaxSize + (len(record.Key)+len(record.Value))*4/3
 	}
 	return size
@@ -140,12 +147,7 @@ func estimateJSONSize(page *kvclient.Page, metadata pageMetadata) int {
 // page twice more.
 func appendJSONPage(dst []byte, page *kvclient.Page, metadata pageMetadata, keysOnly bool, yield func()) []byte {
 	dst = appendRecords(append(dst, `{"records":[`...), page.Records, func(dst []byte, record *kvclient.Record) []byte {
-		dst = jsonl.AppendBase64(append(dst, `{"key":"`...), record.Key)
-		if !keysOnly {
-			dst = jsonl.AppendBase64(append(dst, `","value":"`...), record.Value)
-		}
-		dst = strconv.AppendUint(append(dst, `","version":"`...), record.Version, 10)
-		return append(dst, `"},`...)
+		return appendJSONRecord(dst, record, keysOnly)
 	}, yield)
 	dst = bytes.TrimSuffix(dst, []byte(","))
 	dst = append(append(dst, `],"next_token":"`...), page.Interval.End.Token()...)
@@ -156,6 +158,16 @@ func appendJSONPage(dst []byte, page *kvclient.Page, metadata pageMetadata, keys
 		dst = jsonl.AppendField(append(dst, ','), "history", []byte(metadata.history))
 	}
 	return append(appendJSONRecoveries(append(dst, `,"recoveries":`...), metadata.recoveries), "}\n"...)
+}
+
+// appendJSONRecord appends an object and a comma.
+func appendJSONRecord(dst []byte, record *kvclient.Record, keysOnly bool) []byte {
+	dst = jsonl.AppendBase64(append(dst, `{"key":"`...), record.Key)
+	if !keysOnly {
+		dst = jsonl.AppendBase64(append(dst, `","value":"`...), record.Value)
+	}
+	dst = strconv.AppendUint(append(dst, `","version":"`...), record.Version, 10)
+	return append(dst, `"},`...)
 }
 
 func appendJSONRecoveries(dst []byte, recoveries []*telwickv1.Recovery) []byte {

@@ -126,6 +126,96 @@ func (x *GetResponse) GetVersion() uint64 {
 	return 0
 }
 
+type GetManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Their values may have up to 16 MiB together.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyRequest) Reset() {
+	*x = GetManyRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyRequest) ProtoMessage() {}
+
+func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
+func (*GetManyRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetManyRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type GetManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in the order of the request. The record of an absent key has version 0.
+	Records       []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyResponse) Reset() {
+	*x = GetManyResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyResponse) ProtoMessage() {}
+
+func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
+func (*GetManyResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetManyResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -140,7 +230,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[2]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +242,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[2]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +255,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{2}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -205,7 +295,7 @@ type PutResponse struct {
 
 func (x *PutResponse) Reset() {
 	*x = PutResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[3]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +307,7 @@ func (x *PutResponse) String() string {
 func (*PutResponse) ProtoMessage() {}
 
 func (x *PutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[3]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +320,7 @@ func (x *PutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutResponse.ProtoReflect.Descriptor instead.
 func (*PutResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{3}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutResponse) GetVersion() uint64 {
@@ -252,7 +342,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[4]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +354,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[4]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +367,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{4}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -309,7 +399,7 @@ type DeleteResponse struct {
 
 func (x *DeleteResponse) Reset() {
 	*x = DeleteResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[5]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +411,7 @@ func (x *DeleteResponse) String() string {
 func (*DeleteResponse) ProtoMessage() {}
 
 func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[5]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +424,131 @@ func (x *DeleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResponse.ProtoReflect.Descriptor instead.
 func (*DeleteResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{5}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{7}
+}
+
+type DeletePrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must contain a whole {tag}.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The next_token of the previous page. Empty means the first key.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixRequest) Reset() {
+	*x = DeletePrefixRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixRequest) ProtoMessage() {}
+
+func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
+func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DeletePrefixRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *DeletePrefixRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type DeletePrefixResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys of this page that were deleted, and those that a legal hold has kept.
+	DeletedCount uint64 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	HeldCount    uint64 `protobuf:"varint,2,opt,name=held_count,json=heldCount,proto3" json:"held_count,omitempty"`
+	NextToken    string `protobuf:"bytes,3,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// Only this field ends the deletion.
+	Done          bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixResponse) Reset() {
+	*x = DeletePrefixResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixResponse) ProtoMessage() {}
+
+func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
+func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeletePrefixResponse) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetHeldCount() uint64 {
+	if x != nil {
+		return x.HeldCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetNextToken() string {
+	if x != nil {
+		return x.NextToken
+	}
+	return ""
+}
+
+func (x *DeletePrefixResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
 }
 
 type Mutation struct {
@@ -349,7 +563,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[6]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +575,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[6]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +588,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{6}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -408,7 +622,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[7]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +634,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[7]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +647,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{7}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchRequest) GetMutations() []*Mutation {
@@ -451,7 +665,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[8]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +677,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[8]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +690,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{8}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
 }
 
 // ScanRequest asks for the page that starts at token. Every other field is repeated on each page.
@@ -495,6 +709,8 @@ type ScanRequest struct {
 	Limit    uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	KeysOnly bool   `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Starts the range at the position of this key, which may be absent. If prefix has a whole {tag}, it must have the same.
+	StartKey []byte `protobuf:"bytes,66,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The ID of the cut to read. Empty means the live records.
 	Cut           string `protobuf:"bytes,65,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -503,7 +719,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[9]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +731,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[9]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +744,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{9}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanRequest) GetToken() string {
@@ -580,6 +796,13 @@ func (x *ScanRequest) GetKeysOnly() bool {
 	return false
 }
 
+func (x *ScanRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 func (x *ScanRequest) GetCut() string {
 	if x != nil {
 		return x.Cut
@@ -599,7 +822,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[10]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +834,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[10]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +847,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{10}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetKey() []byte {
@@ -669,7 +892,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[11]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +904,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[11]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +917,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{11}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -753,7 +976,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +988,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1001,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recovery) GetStart() string {
@@ -814,7 +1037,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1049,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1062,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cut) GetId() string {
@@ -875,7 +1098,7 @@ type CreateCutRequest struct {
 
 func (x *CreateCutRequest) Reset() {
 	*x = CreateCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1110,7 @@ func (x *CreateCutRequest) String() string {
 func (*CreateCutRequest) ProtoMessage() {}
 
 func (x *CreateCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1123,7 @@ func (x *CreateCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCutRequest.ProtoReflect.Descriptor instead.
 func (*CreateCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{14}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateCutRequest) GetTtl() *durationpb.Duration {
@@ -928,7 +1151,7 @@ type RenewCutRequest struct {
 
 func (x *RenewCutRequest) Reset() {
 	*x = RenewCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1163,7 @@ func (x *RenewCutRequest) String() string {
 func (*RenewCutRequest) ProtoMessage() {}
 
 func (x *RenewCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1176,7 @@ func (x *RenewCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCutRequest.ProtoReflect.Descriptor instead.
 func (*RenewCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{15}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewCutRequest) GetId() string {
@@ -979,7 +1202,7 @@ type DeleteCutRequest struct {
 
 func (x *DeleteCutRequest) Reset() {
 	*x = DeleteCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1214,7 @@ func (x *DeleteCutRequest) String() string {
 func (*DeleteCutRequest) ProtoMessage() {}
 
 func (x *DeleteCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1227,7 @@ func (x *DeleteCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCutRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{16}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteCutRequest) GetId() string {
@@ -1022,7 +1245,7 @@ type DeleteCutResponse struct {
 
 func (x *DeleteCutResponse) Reset() {
 	*x = DeleteCutResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1257,7 @@ func (x *DeleteCutResponse) String() string {
 func (*DeleteCutResponse) ProtoMessage() {}
 
 func (x *DeleteCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1270,7 @@ func (x *DeleteCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCutResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCutResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{17}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{21}
 }
 
 type ListCutsRequest struct {
@@ -1058,7 +1281,7 @@ type ListCutsRequest struct {
 
 func (x *ListCutsRequest) Reset() {
 	*x = ListCutsRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1293,7 @@ func (x *ListCutsRequest) String() string {
 func (*ListCutsRequest) ProtoMessage() {}
 
 func (x *ListCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1306,7 @@ func (x *ListCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCutsRequest.ProtoReflect.Descriptor instead.
 func (*ListCutsRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{18}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{22}
 }
 
 type ListCutsResponse struct {
@@ -1095,7 +1318,7 @@ type ListCutsResponse struct {
 
 func (x *ListCutsResponse) Reset() {
 	*x = ListCutsResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1330,7 @@ func (x *ListCutsResponse) String() string {
 func (*ListCutsResponse) ProtoMessage() {}
 
 func (x *ListCutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1343,7 @@ func (x *ListCutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCutsResponse.ProtoReflect.Descriptor instead.
 func (*ListCutsResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{19}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCutsResponse) GetCuts() []*Cut {
@@ -1152,7 +1375,7 @@ type ScanChangesRequest struct {
 
 func (x *ScanChangesRequest) Reset() {
 	*x = ScanChangesRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1387,7 @@ func (x *ScanChangesRequest) String() string {
 func (*ScanChangesRequest) ProtoMessage() {}
 
 func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1400,7 @@ func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
 func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{20}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanChangesRequest) GetSince() string {
@@ -1262,7 +1485,7 @@ type ScanChangesResponse struct {
 
 func (x *ScanChangesResponse) Reset() {
 	*x = ScanChangesResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1497,7 @@ func (x *ScanChangesResponse) String() string {
 func (*ScanChangesResponse) ProtoMessage() {}
 
 func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1510,7 @@ func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
 func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{21}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanChangesResponse) GetRecords() []*Record {
@@ -1371,7 +1594,11 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"=\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x84\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"$\n" +
+	"\x0eGetManyRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
+	"\x0fGetManyResponse\x12,\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\"\x84\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1388,14 +1615,24 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"if_version\x18\x02 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
 	"\tif_absent\x18\x03 \x01(\bR\bifAbsentB\r\n" +
 	"\v_if_version\"\x10\n" +
-	"\x0eDeleteResponse\"J\n" +
+	"\x0eDeleteResponse\"C\n" +
+	"\x13DeletePrefixRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x8d\x01\n" +
+	"\x14DeletePrefixResponse\x12#\n" +
+	"\rdeleted_count\x18\x01 \x01(\x04R\fdeletedCount\x12\x1d\n" +
+	"\n" +
+	"held_count\x18\x02 \x01(\x04R\theldCount\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x03 \x01(\tR\tnextToken\x12\x12\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"J\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\"B\n" +
 	"\fBatchRequest\x122\n" +
 	"\tmutations\x18\x01 \x03(\v2\x14.telwick.v1.MutationR\tmutations\"\x0f\n" +
-	"\rBatchResponse\"\xc9\x01\n" +
+	"\rBatchResponse\"\xe6\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x18\n" +
@@ -1403,7 +1640,8 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
-	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x10\n" +
+	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1b\n" +
+	"\tstart_key\x18B \x01(\fR\bstartKey\x12\x10\n" +
 	"\x03cut\x18A \x01(\tR\x03cut\"J\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1462,11 +1700,13 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\t \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId2\x8b\x05\n" +
+	" \x01(\tR\tclusterId2\xa2\x06\n" +
 	"\bKeyValue\x126\n" +
-	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x126\n" +
+	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x12B\n" +
+	"\aGetMany\x12\x1a.telwick.v1.GetManyRequest\x1a\x1b.telwick.v1.GetManyResponse\x126\n" +
 	"\x03Put\x12\x16.telwick.v1.PutRequest\x1a\x17.telwick.v1.PutResponse\x12?\n" +
-	"\x06Delete\x12\x19.telwick.v1.DeleteRequest\x1a\x1a.telwick.v1.DeleteResponse\x12<\n" +
+	"\x06Delete\x12\x19.telwick.v1.DeleteRequest\x1a\x1a.telwick.v1.DeleteResponse\x12Q\n" +
+	"\fDeletePrefix\x12\x1f.telwick.v1.DeletePrefixRequest\x1a .telwick.v1.DeletePrefixResponse\x12<\n" +
 	"\x05Batch\x12\x18.telwick.v1.BatchRequest\x1a\x19.telwick.v1.BatchResponse\x129\n" +
 	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponse\x12N\n" +
 	"\vScanChanges\x12\x1e.telwick.v1.ScanChangesRequest\x1a\x1f.telwick.v1.ScanChangesResponse\x12:\n" +
@@ -1487,68 +1727,77 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 	return file_telwick_v1_telwick_proto_rawDescData
 }
 
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_telwick_v1_telwick_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 0: telwick.v1.GetRequest
 	(*GetResponse)(nil),           // 1: telwick.v1.GetResponse
-	(*PutRequest)(nil),            // 2: telwick.v1.PutRequest
-	(*PutResponse)(nil),           // 3: telwick.v1.PutResponse
-	(*DeleteRequest)(nil),         // 4: telwick.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 5: telwick.v1.DeleteResponse
-	(*Mutation)(nil),              // 6: telwick.v1.Mutation
-	(*BatchRequest)(nil),          // 7: telwick.v1.BatchRequest
-	(*BatchResponse)(nil),         // 8: telwick.v1.BatchResponse
-	(*ScanRequest)(nil),           // 9: telwick.v1.ScanRequest
-	(*Record)(nil),                // 10: telwick.v1.Record
-	(*ScanResponse)(nil),          // 11: telwick.v1.ScanResponse
-	(*Recovery)(nil),              // 12: telwick.v1.Recovery
-	(*Cut)(nil),                   // 13: telwick.v1.Cut
-	(*CreateCutRequest)(nil),      // 14: telwick.v1.CreateCutRequest
-	(*RenewCutRequest)(nil),       // 15: telwick.v1.RenewCutRequest
-	(*DeleteCutRequest)(nil),      // 16: telwick.v1.DeleteCutRequest
-	(*DeleteCutResponse)(nil),     // 17: telwick.v1.DeleteCutResponse
-	(*ListCutsRequest)(nil),       // 18: telwick.v1.ListCutsRequest
-	(*ListCutsResponse)(nil),      // 19: telwick.v1.ListCutsResponse
-	(*ScanChangesRequest)(nil),    // 20: telwick.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil),   // 21: telwick.v1.ScanChangesResponse
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*GetManyRequest)(nil),        // 2: telwick.v1.GetManyRequest
+	(*GetManyResponse)(nil),       // 3: telwick.v1.GetManyResponse
+	(*PutRequest)(nil),            // 4: telwick.v1.PutRequest
+	(*PutResponse)(nil),           // 5: telwick.v1.PutResponse
+	(*DeleteRequest)(nil),         // 6: telwick.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 7: telwick.v1.DeleteResponse
+	(*DeletePrefixRequest)(nil),   // 8: telwick.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),  // 9: telwick.v1.DeletePrefixResponse
+	(*Mutation)(nil),              // 10: telwick.v1.Mutation
+	(*BatchRequest)(nil),          // 11: telwick.v1.BatchRequest
+	(*BatchResponse)(nil),         // 12: telwick.v1.BatchResponse
+	(*ScanRequest)(nil),           // 13: telwick.v1.ScanRequest
+	(*Record)(nil),                // 14: telwick.v1.Record
+	(*ScanResponse)(nil),          // 15: telwick.v1.ScanResponse
+	(*Recovery)(nil),              // 16: telwick.v1.Recovery
+	(*Cut)(nil),                   // 17: telwick.v1.Cut
+	(*CreateCutRequest)(nil),      // 18: telwick.v1.CreateCutRequest
+	(*RenewCutRequest)(nil),       // 19: telwick.v1.RenewCutRequest
+	(*DeleteCutRequest)(nil),      // 20: telwick.v1.DeleteCutRequest
+	(*DeleteCutResponse)(nil),     // 21: telwick.v1.DeleteCutResponse
+	(*ListCutsRequest)(nil),       // 22: telwick.v1.ListCutsRequest
+	(*ListCutsResponse)(nil),      // 23: telwick.v1.ListCutsResponse
+	(*ScanChangesRequest)(nil),    // 24: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),   // 25: telwick.v1.ScanChangesResponse
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
-	6,  // 0: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
-	10, // 1: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
-	12, // 2: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
-	22, // 3: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
-	22, // 4: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
-	23, // 5: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
-	23, // 6: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
-	13, // 7: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
-	10, // 8: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	0,  // 9: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	2,  // 10: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	4,  // 11: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	7,  // 12: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	9,  // 13: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	20, // 14: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	14, // 15: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
-	15, // 16: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
-	16, // 17: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
-	18, // 18: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
-	1,  // 19: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	3,  // 20: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	5,  // 21: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	8,  // 22: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	11, // 23: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	21, // 24: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	13, // 25: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
-	13, // 26: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
-	17, // 27: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
-	19, // 28: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
-	19, // [19:29] is the sub-list for method output_type
-	9,  // [9:19] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 0: telwick.v1.GetManyResponse.records:type_name -> telwick.v1.Record
+	10, // 1: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
+	14, // 2: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
+	16, // 3: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
+	26, // 4: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
+	26, // 5: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
+	27, // 6: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
+	27, // 7: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
+	17, // 8: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
+	14, // 9: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	0,  // 10: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	2,  // 11: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
+	4,  // 12: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	6,  // 13: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	8,  // 14: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
+	11, // 15: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	13, // 16: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	24, // 17: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	18, // 18: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
+	19, // 19: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
+	20, // 20: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
+	22, // 21: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
+	1,  // 22: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	3,  // 23: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
+	5,  // 24: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	7,  // 25: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	9,  // 26: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
+	12, // 27: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	15, // 28: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	25, // 29: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	17, // 30: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
+	17, // 31: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
+	21, // 32: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
+	23, // 33: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -1556,15 +1805,15 @@ func file_telwick_v1_telwick_proto_init() {
 	if File_telwick_v1_telwick_proto != nil {
 		return
 	}
-	file_telwick_v1_telwick_proto_msgTypes[2].OneofWrappers = []any{}
 	file_telwick_v1_telwick_proto_msgTypes[4].OneofWrappers = []any{}
+	file_telwick_v1_telwick_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,16 +25,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KeyValue_Get_FullMethodName         = "/telwick.v1.KeyValue/Get"
-	KeyValue_Put_FullMethodName         = "/telwick.v1.KeyValue/Put"
-	KeyValue_Delete_FullMethodName      = "/telwick.v1.KeyValue/Delete"
-	KeyValue_Batch_FullMethodName       = "/telwick.v1.KeyValue/Batch"
-	KeyValue_Scan_FullMethodName        = "/telwick.v1.KeyValue/Scan"
-	KeyValue_ScanChanges_FullMethodName = "/telwick.v1.KeyValue/ScanChanges"
-	KeyValue_CreateCut_FullMethodName   = "/telwick.v1.KeyValue/CreateCut"
-	KeyValue_RenewCut_FullMethodName    = "/telwick.v1.KeyValue/RenewCut"
-	KeyValue_DeleteCut_FullMethodName   = "/telwick.v1.KeyValue/DeleteCut"
-	KeyValue_ListCuts_FullMethodName    = "/telwick.v1.KeyValue/ListCuts"
+	KeyValue_Get_FullMethodName          = "/telwick.v1.KeyValue/Get"
+	KeyValue_GetMany_FullMethodName      = "/telwick.v1.KeyValue/GetMany"
+	KeyValue_Put_FullMethodName          = "/telwick.v1.KeyValue/Put"
+	KeyValue_Delete_FullMethodName       = "/telwick.v1.KeyValue/Delete"
+	KeyValue_DeletePrefix_FullMethodName = "/telwick.v1.KeyValue/DeletePrefix"
+	KeyValue_Batch_FullMethodName        = "/telwick.v1.KeyValue/Batch"
+	KeyValue_Scan_FullMethodName         = "/telwick.v1.KeyValue/Scan"
+	KeyValue_ScanChanges_FullMethodName  = "/telwick.v1.KeyValue/ScanChanges"
+	KeyValue_CreateCut_FullMethodName    = "/telwick.v1.KeyValue/CreateCut"
+	KeyValue_RenewCut_FullMethodName     = "/telwick.v1.KeyValue/RenewCut"
+	KeyValue_DeleteCut_FullMethodName    = "/telwick.v1.KeyValue/DeleteCut"
+	KeyValue_ListCuts_FullMethodName     = "/telwick.v1.KeyValue/ListCuts"
 )
 
 // KeyValueClient is the client API for KeyValue service.
@@ -45,10 +47,14 @@ const (
 type KeyValueClient interface {
 	// Get reads one key linearizably. It fails with NOT_FOUND if the key is absent.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// GetMany reads up to 1,000 keys, each as Get does, and those of one undivided tag at one moment.
+	GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error)
 	// Put writes one key. It fails with FAILED_PRECONDITION if the condition does not hold.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*PutResponse, error)
 	// Delete succeeds whether or not the key exists, unless the condition does not hold.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
+	// DeletePrefix deletes one page of the keys under a prefix, except held ones. It is not atomic, and can be repeated.
+	DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*DeletePrefixResponse, error)
 	// Batch succeeds only if every mutation is applied. It is not atomic.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
@@ -86,6 +92,16 @@ func (c *keyValueClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *keyValueClient) GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetManyResponse)
+	err := c.cc.Invoke(ctx, KeyValue_GetMany_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keyValueClient) Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*PutResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PutResponse)
@@ -100,6 +116,16 @@ func (c *keyValueClient) Delete(ctx context.Context, in *DeleteRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteResponse)
 	err := c.cc.Invoke(ctx, KeyValue_Delete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*DeletePrefixResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeletePrefixResponse)
+	err := c.cc.Invoke(ctx, KeyValue_DeletePrefix_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -184,10 +210,14 @@ func (c *keyValueClient) ListCuts(ctx context.Context, in *ListCutsRequest, opts
 type KeyValueServer interface {
 	// Get reads one key linearizably. It fails with NOT_FOUND if the key is absent.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// GetMany reads up to 1,000 keys, each as Get does, and those of one undivided tag at one moment.
+	GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error)
 	// Put writes one key. It fails with FAILED_PRECONDITION if the condition does not hold.
 	Put(context.Context, *PutRequest) (*PutResponse, error)
 	// Delete succeeds whether or not the key exists, unless the condition does not hold.
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
+	// DeletePrefix deletes one page of the keys under a prefix, except held ones. It is not atomic, and can be repeated.
+	DeletePrefix(context.Context, *DeletePrefixRequest) (*DeletePrefixResponse, error)
 	// Batch succeeds only if every mutation is applied. It is not atomic.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
@@ -218,11 +248,17 @@ type UnimplementedKeyValueServer struct{}
 func (UnimplementedKeyValueServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
 }
+func (UnimplementedKeyValueServer) GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMany not implemented")
+}
 func (UnimplementedKeyValueServer) Put(context.Context, *PutRequest) (*PutResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
 }
 func (UnimplementedKeyValueServer) Delete(context.Context, *DeleteRequest) (*DeleteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
+}
+func (UnimplementedKeyValueServer) DeletePrefix(context.Context, *DeletePrefixRequest) (*DeletePrefixResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeletePrefix not implemented")
 }
 func (UnimplementedKeyValueServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
@@ -284,6 +320,24 @@ func _KeyValue_Get_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyValue_GetMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).GetMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_GetMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).GetMany(ctx, req.(*GetManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KeyValue_Put_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PutRequest)
 	if err := dec(in); err != nil {
@@ -316,6 +370,24 @@ func _KeyValue_Delete_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeyValueServer).Delete(ctx, req.(*DeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_DeletePrefix_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeletePrefixRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).DeletePrefix(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_DeletePrefix_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).DeletePrefix(ctx, req.(*DeletePrefixRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -458,12 +530,20 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KeyValue_Get_Handler,
 		},
 		{
+			MethodName: "GetMany",
+			Handler:    _KeyValue_GetMany_Handler,
+		},
+		{
 			MethodName: "Put",
 			Handler:    _KeyValue_Put_Handler,
 		},
 		{
 			MethodName: "Delete",
 			Handler:    _KeyValue_Delete_Handler,
+		},
+		{
+			MethodName: "DeletePrefix",
+			Handler:    _KeyValue_DeletePrefix_Handler,
 		},
 		{
 			MethodName: "Batch",
