@@ -89,7 +89,7 @@ func TestCLIRefusesInvalidUsage(t *testing.T) {
 	t.Parallel()
 	c := getSharedCluster(t, false)
 	for commandLine, expectedMessage := range map[string]string{
-		"gte": "unknown command", "cluster": "subcommand", "cluster stats": "unknown command", "get": "1 arg", "get a b": "1 arg",
+		"gte": "unknown command", "cluster": "subcommand", "cluster stats": "unknown command", "get": "1 arg", "get a b": "need --json",
 		"get a --bogus": "--bogus", "get a --timeout 5": "--timeout", "get a --timeout 0s": "--timeout", "get a --endpoints host": "HOST:PORT",
 		"get a --certs-dir /nonexistent": "/nonexistent", "get " + strings.Repeat("k", limits.MaxKeySize+1): "4096",
 		"put a b --if-absent --if-version 1": "if-absent", "put a b --if-version -1": "--if-version",
