@@ -1,5 +1,6 @@
 """Client for Telwick's HTTP API."""
 
+from ._batch import BatchResult, Mutation
 from ._checkpoint import Checkpoint
 from ._client import Client
 from ._cut import Cut
@@ -8,6 +9,7 @@ from ._errors import (
     CutLostError,
     Error,
     InvalidPageError,
+    NotAtomicError,
     OutcomeUnknownError,
     RecoveredError,
     UnavailableError,
@@ -17,6 +19,7 @@ from ._page import Page, Record
 from ._tls import load_tls
 
 __all__ = [
+    "BatchResult",
     "Checkpoint",
     "Client",
     "ConditionFailedError",
@@ -24,6 +27,8 @@ __all__ = [
     "CutLostError",
     "Error",
     "InvalidPageError",
+    "Mutation",
+    "NotAtomicError",
     "OutcomeUnknownError",
     "Page",
     "Record",

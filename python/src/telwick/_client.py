@@ -1,21 +1,18 @@
-import base64
 import json
 import ssl
-from collections.abc import Generator, Iterable, Mapping, Sequence
-from typing import TypeVar
+from collections.abc import Generator, Sequence
 from urllib.parse import quote
 
+from ._batch import BatchResult, Key, Mutations, send_batch
 from ._checkpoint import Checkpoint
 from ._cut import Cut, build_create_request, build_delete_request, build_renew_request, get_cut_id, parse_cuts
+from ._encoding import encode_key, encode_text, encode_value
 from ._errors import Error, OutcomeUnknownError
 from ._http import Request
-from ._limits import MAX_BATCH_MUTATION_COUNT, MAX_BATCH_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
 from ._page import Page, PageRequest, Record
 from ._position import find_tag
 from ._scanner import Scanner
 from ._transport import Transport
-
-_Key = TypeVar("_Key", bound=bytes | str)
 
 _DEFAULT_SEGMENT_COUNT = 16
 _DEFAULT_WORKER_COUNT = 4
@@ -68,11 +65,11 @@ class Client:
         version = response.etag.removeprefix("W/").strip('"')  # A proxy that compresses the response marks its ETag as weak.
         if not version.isdecimal():
             raise Error(f"the response has the ETag {response.etag!r}: expected a version")
-        return Record(_encode_text(key), response.body, int(version))
+        return Record(encode_text(key), response.body, int(version))
 
     def put(self, key: bytes | str, value: bytes | str, *, if_version: int | None = None, if_absent: bool = False) -> int:
         """Store value, and return its version. Raise ConditionFailedError if a condition does not hold."""
-        request = Request("PUT", _format_key_target(key), _encode_value(value), _format_condition(if_version, if_absent))
+        request = Request("PUT", _format_key_target(key), encode_value(value), _format_condition(if_version, if_absent))
         body = self._transport.send_with_retries(request).body
         try:
             return int(json.loads(body)["version"])
@@ -83,26 +80,24 @@ class Client:
         """Delete key, which may be absent. Raise ConditionFailedError if its version is not if_version."""
         self._transport.send_with_retries(Request("DELETE", _format_key_target(key), headers=_format_condition(if_version)))
 
-    def write_batch(self, mutations: Mapping[_Key, bytes | str | None] | Iterable[tuple[_Key, bytes | str | None]]) -> None:
-        """Apply up to 10,000 mutations and 16 MiB, not atomically. The value None deletes its key."""
-        pairs = [
-            (_encode_key(key), None if value is None else _encode_value(value))
-            for key, value in (mutations.items() if isinstance(mutations, Mapping) else mutations)
-        ]
-        check_limit("number of mutations", len(pairs), MAX_BATCH_MUTATION_COUNT)
-        check_limit("size of the batch", sum(len(key) + len(value or b"") for key, value in pairs), MAX_BATCH_SIZE)
-        encoded = [
-            {"key": _encode_base64(key), "delete": True}
-            if value is None
-            else {"key": _encode_base64(key), "value": _encode_base64(value)}
-            for key, value in pairs
-        ]
-        if encoded:
-            self._transport.send_with_retries(Request("POST", "/v1/batch", json.dumps({"mutations": encoded}).encode()))
+    def write_batch(self, mutations: Mutations[Key]) -> BatchResult:
+        """Apply up to 10,000 mutations and 16 MiB, not atomically. Each is a Mutation, or a key and a value; None deletes.
+
+        A failed condition or add raises nothing: the result lists it, and the other mutations are applied.
+        """
+        return send_batch(self._transport, mutations, is_atomic=False)
+
+    def commit(self, mutations: Mutations[Key]) -> BatchResult:
+        """Apply up to 1,000 mutations and 4 MiB, with distinct keys of one {tag}, at one moment.
+
+        Raise ConditionFailedError if a condition or an add fails, or NotAtomicError if the tag spans partitions.
+        None is then applied.
+        """
+        return send_batch(self._transport, mutations, is_atomic=True)
 
     def create_cut(self, prefix: bytes | str = b"", *, ttl_seconds: float = _DEFAULT_CUT_TTL_SECONDS) -> Cut:
         """Return a cut with every write that was acknowledged before the call. A prefix with a whole {tag} limits its keys."""
-        return parse_cuts(self._transport.send_with_retries(build_create_request(ttl_seconds, _encode_key(prefix))).body)[0]
+        return parse_cuts(self._transport.send_with_retries(build_create_request(ttl_seconds, encode_key(prefix))).body)[0]
 
     def renew_cut(self, cut: Cut | str, *, ttl_seconds: float = _DEFAULT_CUT_TTL_SECONDS) -> Cut:
         """Make cut expire ttl_seconds from now, within the setting max-cut-age. Raise CutLostError if it has ended."""
@@ -132,7 +127,7 @@ class Client:
         """
         if segment_count < 1:
             raise ValueError(f"segment_count is {segment_count}: expected at least 1")
-        prefix = _encode_key(prefix)
+        prefix = encode_key(prefix)
         if find_tag(prefix):
             segment_count = 1
         cut_id = "" if cut is None else get_cut_id(cut)
@@ -174,29 +169,8 @@ class Client:
         return self._scanner.read_pages(requests, worker_count)
 
 
-def _encode_text(content: bytes | str) -> bytes:
-    # memoryview raises TypeError for None or an int, which must not become an empty or zero-filled value.
-    return content.encode() if isinstance(content, str) else bytes(memoryview(content))
-
-
-def _encode_key(key: bytes | str) -> bytes:
-    encoded = _encode_text(key)
-    check_limit("size of a key or prefix", len(encoded), MAX_KEY_SIZE)
-    return encoded
-
-
-def _encode_value(value: bytes | str) -> bytes:
-    encoded = _encode_text(value)
-    check_limit("size of a value", len(encoded), MAX_VALUE_SIZE)
-    return encoded
-
-
-def _encode_base64(content: bytes) -> str:
-    return base64.b64encode(content).decode()
-
-
 def _format_key_target(key: bytes | str) -> str:
-    return "/v1/kv/" + quote(_encode_key(key), safe="").replace(".", "%2E")  # URL normalization would remove "..".
+    return "/v1/kv/" + quote(encode_key(key), safe="").replace(".", "%2E")  # URL normalization would remove "..".
 
 
 def _format_condition(if_version: int | None, if_absent: bool = False) -> dict[str, str]:

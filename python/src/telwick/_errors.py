@@ -1,3 +1,6 @@
+from collections.abc import Sequence
+
+
 class Error(Exception):
     """A failed request. It changed nothing, unless it is an OutcomeUnknownError.
 
@@ -10,7 +13,18 @@ class Error(Exception):
 
 
 class ConditionFailedError(Error):
-    """The key does not meet if_version or if_absent."""
+    """A key does not meet if_version or if_absent, or an add has failed.
+
+    After a commit, failed_indexes and failure_reasons are as in BatchResult.
+    """
+
+    failed_indexes: Sequence[int] = ()
+    failure_reasons: Sequence[str] = ()
+    response_body = b""
+
+
+class NotAtomicError(Error):
+    """The tag of a commit spans partitions."""
 
 
 class UnavailableError(Error):

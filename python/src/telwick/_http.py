@@ -10,7 +10,15 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-from ._errors import ConditionFailedError, CutLostError, Error, OutcomeUnknownError, UnavailableError, WrongClusterError
+from ._errors import (
+    ConditionFailedError,
+    CutLostError,
+    Error,
+    NotAtomicError,
+    OutcomeUnknownError,
+    UnavailableError,
+    WrongClusterError,
+)
 from ._pool import SocketPool
 from ._socket import LimitedSocket, TimeLimit
 
@@ -122,7 +130,8 @@ def _convert_transfer_error(message: str, error: Exception, *, may_apply: bool) 
 
 def _convert_error_response(address: str, response: Response, *, may_apply: bool) -> Error:
     try:
-        details = json.loads(response.body)["error"]
+        reply = json.loads(response.body)
+        details = reply["error"]
         code, message, is_retryable = details["code"], f"{address}: {details['message']}", details["retryable"]
     except (KeyError, TypeError, ValueError):  # A proxy's response, for example.
         code, message = "", f"{address}: HTTP status {response.status}: {response.body[:200]!r}"
@@ -130,7 +139,12 @@ def _convert_error_response(address: str, response: Response, *, may_apply: bool
     if may_apply and not 300 <= response.status < 500:
         return OutcomeUnknownError(message, code)
     if code == "condition_failed":
-        return ConditionFailedError(message, code)
+        error = ConditionFailedError(message, code)
+        error.failed_indexes, error.failure_reasons = reply.get("failed_indexes", []), reply.get("failure_reasons", [])
+        error.response_body = response.body
+        return error
+    if code == "not_atomic":
+        return NotAtomicError(message, code)
     if code == "cut_lost":
         return CutLostError(message, code)
     if code == "wrong_cluster":

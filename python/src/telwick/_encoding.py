@@ -1,0 +1,26 @@
+"""Converts the keys and values of callers to bytes within the limits of the API."""
+
+import base64
+
+from ._limits import MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
+
+
+def encode_text(content: bytes | str) -> bytes:
+    # memoryview raises TypeError for None or an int, which must not become an empty or zero-filled value.
+    return content.encode() if isinstance(content, str) else bytes(memoryview(content))
+
+
+def encode_key(key: bytes | str) -> bytes:
+    encoded = encode_text(key)
+    check_limit("size of a key or prefix", len(encoded), MAX_KEY_SIZE)
+    return encoded
+
+
+def encode_value(value: bytes | str) -> bytes:
+    encoded = encode_text(value)
+    check_limit("size of a value", len(encoded), MAX_VALUE_SIZE)
+    return encoded
+
+
+def encode_base64(content: bytes) -> str:
+    return base64.b64encode(content).decode()
