@@ -93,6 +93,7 @@ func (w *workload) finishCutScan(r *scanRecorder, cut recordedCut, counterName s
 	r.scan.IsPartial = err != nil
 	if err == nil {
 		w.count(counterName)
+		r.checkLedgersOfCut()
 	}
 	w.historyMu.Lock()
 	defer w.historyMu.Unlock()

@@ -36,8 +36,9 @@ func (w *workload) runScans(ctx context.Context, c *client.Client) {
 // scanRecorder collects the pages of one scan.
 type scanRecorder struct {
 	*workload
-	pagesMu sync.Mutex
-	scan    checker.Scan
+	pagesMu    sync.Mutex
+	scan       checker.Scan
+	ledgerSums ledgerSums
 }
 
 func (w *workload) beginScan(options client.ScanOptions) *scanRecorder {
@@ -45,13 +46,13 @@ func (w *workload) beginScan(options client.ScanOptions) *scanRecorder {
 	if options.Interval != nil {
 		scan.Interval = *options.Interval
 	}
-	return &scanRecorder{workload: w, scan: scan}
+	return &scanRecorder{workload: w, scan: scan, ledgerSums: ledgerSums{}}
 }
 
 func (r *scanRecorder) addPage(page *client.Page) {
 	end := r.readClock()
 	recorded := checker.Page{Window: checker.Window{Start: r.findClock(page.RequestTime), End: end}, Interval: page.Interval}
-	for _, record := range page.Records {
+	for _, record := range r.takeLedgerRecords(page) {
 		recorded.Records = append(recorded.Records, checker.Record{Key: string(record.Key), ValueID: checker.HashValue(record.Value), Version: record.Version})
 	}
 	r.logger.Debug("page", "scan", r.scan.Name, "window", recorded.Window, "interval", page.Interval, "record_count", len(page.Records))

@@ -33,6 +33,8 @@ type workload struct {
 	// ticks holds the first value of clock in each instant of virtual time.
 	ticks        []tick
 	seenVersions map[string]uint64
+
+	ledgers ledgers
 }
 
 type tick struct {
@@ -98,7 +100,8 @@ func (w *workload) findClock(instant time.Time) int64 {
 }
 
 func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
-	for _, c := range w.clients {
+	for index, c := range w.clients {
+		actors.Go(func() { w.runTransfers(ctx, c, index) })
 		w.startOperations(ctx, actors, c, w.config.MaxThinkTime)
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
@@ -291,6 +294,9 @@ func (w *workload) checkEveryKey(ctx context.Context) error {
 	defer c.Close()
 	if err := w.scanInParallel(ctx, c, client.ScanOptions{}); err != nil {
 		return fmt.Errorf("scan: %w", err)
+	}
+	if err := w.checkTransferCounters(ctx, c); err != nil {
+		return fmt.Errorf("read the counters of transfers: %w", err)
 	}
 	if err := w.writeEveryKey(ctx, c, client.DefaultTimeout); err != nil {
 		return fmt.Errorf("write every key: %w", err)

@@ -12,6 +12,7 @@ const (
 	nodePausePath       = "internal/replication/node/pause.go"
 	groupCutPath        = "internal/replication/group/cut.go"
 
+	mutationsPath         = "internal/replication/statemachine/mutations.go"
 	snapshotResumePath    = "internal/storage/snapshot_resume.go"
 	snapshotIncrementPath = "internal/storage/snapshot_increment.go"
 )
@@ -48,13 +49,17 @@ var plantedBugs = map[string][]edit{
 	"increment-keeps-deleted-keys": {
 		{snapshotResumePath, `m\.write\(&block\.Row\{Hash: staged\.Hash.*`, "", 1}, {snapshotIncrementPath, `digest != expectedDigest`, "false", 1},
 	},
-	"increment-is-not-installed":   {{snapshotIncrementPath, `staged\.increment\.addTo\(base, .*`, "base)", 1}},
-	"version-jump-omitted":         {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
-	"version-jump-repeats":         {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
-	"fork-with-equal-terms":        {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
-	"fork-stops-only-follower":     {{"internal/replication/group/receive.go", `case \*pb\.ReplicaControl_Fork:`, "$0 if true { return }", 1}},
-	"recovery-without-guard":       {{"internal/protocol/pb/timeline_change.go", `p\.CanAbsentNodesServe && `, "false && ", 1}},
-	"recovery-forgets-stored-plan": {{"internal/control/recovery/participant.go", `case change\.Reference == nil:`, "case change.Vote.GetDecided() == undecided:", 1}},
+	"increment-is-not-installed":        {{snapshotIncrementPath, `staged\.increment\.addTo\(base, .*`, "base)", 1}},
+	"atomic-writes-before-all-verdicts": {{mutationsPath, `!request\.IsAtomic && !v\.hasFailed`, "!v.hasFailed", 1}},
+	"atomic-across-a-bound":             {{mutationsPath, `len\(request\.Mutations\) < 2`, "true", 1}},
+	"atomic-retry-applies-again":        {{"internal/replication/statemachine/write.go", `record\.id\); isApplied`, "$0 && !request.IsAtomic", 1}},
+	"atomic-sums-are-not-stored":        {{"internal/replication/statemachine/request_list.go", ` Details: results\.details,`, "", 1}},
+	"version-jump-omitted":              {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
+	"version-jump-repeats":              {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
+	"fork-with-equal-terms":             {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
+	"fork-stops-only-follower":          {{"internal/replication/group/receive.go", `case \*pb\.ReplicaControl_Fork:`, "$0 if true { return }", 1}},
+	"recovery-without-guard":            {{"internal/protocol/pb/timeline_change.go", `p\.CanAbsentNodesServe && `, "false && ", 1}},
+	"recovery-forgets-stored-plan":      {{"internal/control/recovery/participant.go", `case change\.Reference == nil:`, "case change.Vote.GetDecided() == undecided:", 1}},
 }
 
 // plantBug stores the edited files below root in contents, by their absolute paths.
