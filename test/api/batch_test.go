@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"testing"
@@ -46,7 +47,7 @@ func (c *testCluster) getVersionText(t *testing.T, key string) string {
 
 func TestHTTPBatchAppliesTheMutationsThatDoNotFail(t *testing.T) {
 	t.Parallel()
-	c, prefix := getSharedCluster(t, false), t.Name()
+	c, prefix := getSharedCluster(t, false), rand.Text()
 	version := c.putOverHTTP(t, prefix+"text", "old")
 	c.putOverHTTP(t, prefix+"max", "9223372036854775807")
 	c.putOverHTTP(t, prefix+"other", "old")
@@ -66,7 +67,7 @@ func TestHTTPBatchAppliesTheMutationsThatDoNotFail(t *testing.T) {
 
 func TestHTTPAtomicBatchAppliesAllMutationsOrNone(t *testing.T) {
 	t.Parallel()
-	c, tag := getSharedCluster(t, false), "{"+t.Name()+"}"
+	c, tag := getSharedCluster(t, false), "{"+rand.Text()+"}"
 	version := c.putOverHTTP(t, tag+"owner", "active")
 	encode := func(version uint64) string {
 		body := encodeBatch(encodePut(tag+"photo", "new"), encodeMutation(tag+"quota", `"add": "5"`),
@@ -88,7 +89,7 @@ func TestHTTPAtomicBatchAppliesAllMutationsOrNone(t *testing.T) {
 
 func TestHTTPBadAtomicBatchChangesNothing(t *testing.T) {
 	t.Parallel()
-	c, tag := getSharedCluster(t, false), "{"+t.Name()+"}"
+	c, tag := getSharedCluster(t, false), "{"+rand.Text()+"}"
 	valid := encodePut(tag, "v")
 	bodies := []string{`{"atomic": true}`, `{"atomic": "true", "mutations": [` + valid + `]}`, `{"atomic": true, "atomic": false, "mutations": [` + valid + `]}`,
 		encodeAtomicBatch(valid, valid), encodeAtomicBatch(valid, encodePut("{other}", "v")), encodeBatch(valid, encodeMutation(tag+"a", `"check_only": true, "if_absent": true`))}
@@ -107,7 +108,7 @@ func TestHTTPBadAtomicBatchChangesNothing(t *testing.T) {
 
 func TestGRPCBatchReportsItsFailures(t *testing.T) {
 	t.Parallel()
-	c, tag := getSharedCluster(t, false), "{"+t.Name()+"}"
+	c, tag := getSharedCluster(t, false), "{"+rand.Text()+"}"
 	store := telwickv1.NewKeyValueClient(c.dialGRPC(t, 0))
 	request := &telwickv1.BatchRequest{Atomic: true, Mutations: []*telwickv1.Mutation{
 		{Key: []byte(tag + "counter"), Add: new(int64(-2))}, {Key: []byte(tag + "absent"), IfVersion: new(uint64(0))},

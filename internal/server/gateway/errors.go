@@ -36,6 +36,8 @@ func classifyError(err error) errorClass {
 		return errorClass{"outcome_unknown", http.StatusServiceUnavailable, codes.Unavailable, true}
 	case errors.Is(err, kvclient.ErrCutLost):
 		return errorClass{"cut_lost", http.StatusGone, codes.FailedPrecondition, false}
+	case errors.Is(err, kvclient.ErrNotAtomic):
+		return errorClass{"not_atomic", http.StatusConflict, codes.FailedPrecondition, false}
 	case errors.Is(err, errWrongCluster):
 		return errorClass{"wrong_cluster", http.StatusBadRequest, codes.InvalidArgument, false}
 	case errors.Is(err, errMethodNotAllowed):
@@ -64,12 +66,21 @@ func classifyError(err error) errorClass {
 	}
 }
 
+type errorBody struct {
+	Code      string `json:"code"`
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable"`
+}
+
+// answeredError is an error whose HTTP response is already written.
+type answeredError struct{ error }
+
+func (e answeredError) Unwrap() error { return e.error }
+
 // WriteError answers an HTTP request with the JSON form of err.
 func WriteError(response http.ResponseWriter, err error) {
-	type errorBody struct {
-		Code      string `json:"code"`
-		Message   string `json:"message"`
-		Retryable bool   `json:"retryable"`
+	if errors.As(err, &answeredError{}) {
+		return
 	}
 	class := classifyError(err)
 	if class.isRetryable {
@@ -87,8 +98,11 @@ func convertToGRPCError(err error) error {
 	if class.isRetryable {
 		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
 	}
-	if errors.Is(err, kvclient.ErrCutLost) {
+	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrNotAtomic) {
 		details = append(details, &errdetails.ErrorInfo{Reason: class.name, Domain: "telwick"})
+	}
+	if failed, ok := errors.AsType[failedBatchError](err); ok {
+		details = append(details, failed.failures)
 	}
 	if detailed, err := result.WithDetails(details...); err == nil {
 		result = detailed

@@ -192,14 +192,3 @@ func (g *Gateway) delete(ctx context.Context, key []byte, condition condition) e
 	}
 	return store.Delete(addCallerDeadline(ctx, len(key)), key, options...)
 }
-
-func (g *Gateway) batch(ctx context.Context, mutations []kvclient.Mutation) error {
-	store, err := g.getClient()
-	if err != nil {
-		return err
-	}
-	ctx, release := g.batchMemory.newWriteContext(ctx, store, mutations...)
-	defer release()
-	_, err = store.Batch(ctx, mutations)
-	return err
-}

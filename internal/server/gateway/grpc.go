@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/limits"
-	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
@@ -192,12 +191,4 @@ func (s grpcService) Put(ctx context.Context, request *telwickv1.PutRequest) (*t
 
 func (s grpcService) Delete(ctx context.Context, request *telwickv1.DeleteRequest) (*telwickv1.DeleteResponse, error) {
 	return &telwickv1.DeleteResponse{}, s.gateway.delete(ctx, request.Key, condition{request.IfVersion, request.IfAbsent})
-}
-
-func (s grpcService) Batch(ctx context.Context, request *telwickv1.BatchRequest) (*telwickv1.BatchResponse, error) {
-	mutations := make([]kvclient.Mutation, len(request.Mutations))
-	for i, mutation := range request.Mutations {
-		mutations[i] = kvclient.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}
-	}
-	return &telwickv1.BatchResponse{}, s.gateway.batch(ctx, mutations)
 }

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -32,29 +35,68 @@ var batchOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchC
 	jsonv1.MatchCaseSensitiveDelimiter(true), jsonv1.ParseBytesWithLooseRFC4648(true))
 
 func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request) error {
-	var mutations []kvclient.Mutation
+	var batch batchRequest
 	lease, err := g.batchMemory.readBody(response, request, maxBatchBodySize, func(body io.Reader) (err error) {
-		mutations, err = decodeBatch(body)
+		batch, err = decodeBatch(body)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	defer lease.release()
-	lease.shrink(2 * estimateMutationMemory(mutations)) // A chunked body has leased for its limit.
-	err = g.batch(request.Context(), mutations)
-	if err == nil {
-		writeBody(response, jsonContentType, []byte("{}\n"))
+	lease.shrink(2 * estimateMutationMemory(batch.mutations)) // A chunked body has leased for its limit.
+	result, err := g.writeBatch(request.Context(), batch)
+	if err != nil && len(result.Failures) == 0 {
+		return err
 	}
+	body, err := encodeBatchResult(batch, result, err)
+	if err != nil {
+		response.Header().Set("Content-Type", jsonContentType)
+		response.WriteHeader(http.StatusPreconditionFailed)
+		err = answeredError{err}
+	}
+	writeLeasedBody(response, getHTTPConn(request), jsonContentType, body, lease)
 	return err
 }
 
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
 // and stops at the limits on their number and size.
-func decodeBatch(body io.Reader) (mutations []kvclient.Mutation, err error) {
-	text := &mutationTextReader{source: skipByteOrderMark(body)}
+func decodeBatch(body io.Reader) (batch batchRequest, err error) {
+	reader := bufio.NewReaderSize(body, batchReadSize)
+	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
+		_, _ = reader.Discard(len(prefix))
+	}
+	text := &mutationTextReader{source: reader}
 	decoder := jsontext.NewDecoder(text, batchOptions)
-	if err := expectTokens(decoder, jsontext.BeginObject, jsontext.String("mutations"), jsontext.BeginArray); err != nil {
+	_, err = expectToken(decoder, jsontext.BeginObject)
+	for hasMutations := false; err == nil && (!hasMutations || decoder.PeekKind() != '}'); {
+		var name jsontext.Token
+		if name, err = expectToken(decoder, jsontext.String("mutations"), jsontext.String("atomic")); err != nil {
+			break
+		}
+		if name.String() == "atomic" {
+			var value jsontext.Token
+			value, err = expectToken(decoder, jsontext.True, jsontext.False)
+			batch.isAtomic = value.Kind() == 't'
+		} else {
+			batch.mutations, err = decodeMutations(decoder, text)
+			hasMutations = true
+		}
+	}
+	if err == nil {
+		_, err = expectToken(decoder, jsontext.EndObject)
+	}
+	if err != nil {
+		return batchRequest{}, err
+	}
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return batchRequest{}, cmp.Or(err, errors.New("more text follows the JSON object"))
+	}
+	return batch, nil
+}
+
+func decodeMutations(decoder *jsontext.Decoder, text *mutationTextReader) (mutations []kvclient.Mutation, err error) {
+	if _, err := expectToken(decoder, jsontext.BeginArray); err != nil {
 		return nil, err
 	}
 	for decoder.PeekKind() != ']' {
@@ -67,13 +109,8 @@ func decodeBatch(body io.Reader) (mutations []kvclient.Mutation, err error) {
 		}
 		mutations, text.size = append(mutations, mutation), 0
 	}
-	if err := expectTokens(decoder, jsontext.EndArray, jsontext.EndObject); err != nil {
-		return nil, err
-	}
-	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
-		return nil, cmp.Or(err, errors.New("more text follows the JSON object"))
-	}
-	return mutations, nil
+	_, err = expectToken(decoder, jsontext.EndArray)
+	return mutations, err
 }
 
 // mutationTextReader fails once size, which the caller resets after each mutation, exceeds the limit.
@@ -92,33 +129,53 @@ func (r *mutationTextReader) Read(buffer []byte) (int, error) {
 }
 
 type jsonMutation struct {
-	Key    []byte `json:"key"`
-	Value  []byte `json:"value"`
-	Delete bool   `json:"delete"`
+	Key       []byte          `json:"key"`
+	Value     []byte          `json:"value"`
+	Delete    bool            `json:"delete"`
+	IfVersion *jsontext.Value `json:"if_version"`
+	IfAbsent  bool            `json:"if_absent"`
+	CheckOnly bool            `json:"check_only"`
+	Add       *jsontext.Value `json:"add"`
 }
 
 func decodeMutation(decoder *jsontext.Decoder) (kvclient.Mutation, error) {
-	var mutation jsonMutation
-	if err := json.UnmarshalDecode(decoder, &mutation); pb.HasCode(err, pb.Code_CODE_TOO_LARGE) {
+	var m jsonMutation
+	if err := json.UnmarshalDecode(decoder, &m); pb.HasCode(err, pb.Code_CODE_TOO_LARGE) {
 		return kvclient.Mutation{}, pb.ToError(err)
 	} else if err != nil {
 		return kvclient.Mutation{}, fmt.Errorf("%.400w (key and value are strings in standard base64)", err)
 	}
-	if mutation.Value == nil && !mutation.Delete {
-		return kvclient.Mutation{}, errors.New(`expected "value", or "delete": true`)
+	if isPut := !m.Delete && !m.CheckOnly && m.Add == nil; isPut && m.Value == nil {
+		return kvclient.Mutation{}, errors.New(`expected "value", "add", "delete": true or "check_only": true`)
 	}
-	return kvclient.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}, nil
+	version, versionErr := parseInteger("if_version", m.IfVersion, strconv.ParseUint)
+	addend, addendErr := parseInteger("add", m.Add, strconv.ParseInt)
+	return kvclient.Mutation{Key: m.Key, Value: m.Value, Delete: m.Delete,
+		IfVersion: convertIfVersion(version), IfAbsent: m.IfAbsent, CheckOnly: m.CheckOnly, Add: addend}, cmp.Or(versionErr, addendErr)
 }
 
-func expectTokens(decoder *jsontext.Decoder, tokens ...jsontext.Token) error {
-	for _, expected := range tokens {
-		actual, err := decoder.ReadToken()
-		if err == nil && (actual.Kind() != expected.Kind() || actual.String() != expected.String()) {
-			err = fmt.Errorf("unexpected %.40q before offset %d", actual.String(), decoder.InputOffset())
-		}
-		if err != nil {
-			return fmt.Errorf(`%w; expected {"mutations": [...]}`, err)
-		}
+// parseInteger accepts a JSON string or number, and returns nil if text is.
+func parseInteger[T int64 | uint64](name string, text *jsontext.Value, parse func(string, int, int) (T, error)) (*T, error) {
+	if text == nil {
+		return nil, nil
 	}
-	return nil
+	integer, err := parse(strings.Trim(string(*text), `"`), 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf(`%s is %.40s; expected a decimal %T, such as "42"`, name, *text, integer)
+	}
+	return &integer, nil
+}
+
+// expectToken reads one of options, and returns that option.
+func expectToken(decoder *jsontext.Decoder, options ...jsontext.Token) (jsontext.Token, error) {
+	actual, err := decoder.ReadToken()
+	if err == nil {
+		for _, option := range options {
+			if actual.Kind() == option.Kind() && actual.String() == option.String() {
+				return option, nil
+			}
+		}
+		err = fmt.Errorf("unexpected %.40q before offset %d", actual.String(), decoder.InputOffset())
+	}
+	return jsontext.Token{}, fmt.Errorf(`%w; expected {"mutations": [...]}, optionally with "atomic": true`, err)
 }

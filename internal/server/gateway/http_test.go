@@ -61,9 +61,9 @@ func TestBatchDecoderAdmitsLargestMutationsWithEscapes(t *testing.T) {
 		return strings.ReplaceAll(base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{0xff}, size)), "/", `\/`)
 	}
 	mutation := `{"key": "` + encode(limits.MaxKeySize) + `", "value": "` + encode(limits.MaxValueSize) + `"}`
-	mutations, err := decodeBatch(strings.NewReader(`{"mutations": [` + strings.Repeat(mutation+",", 4) + mutation + "]}"))
+	batch, err := decodeBatch(strings.NewReader(`{"mutations": [` + strings.Repeat(mutation+",", 4) + mutation + "]}"))
 	require.NoError(t, err)
-	require.Len(t, mutations, 5)
+	require.Len(t, batch.mutations, 5)
 }
 
 func TestErrorsQuoteOnlyTheStartOfLongInput(t *testing.T) {
@@ -77,13 +77,14 @@ func TestErrorsQuoteOnlyTheStartOfLongInput(t *testing.T) {
 func FuzzDecodeBatch(f *testing.F) {
 	f.Add([]byte(`{"mutations": [{"key": "YQ==", "value": ""}, {"key": "Yg==", "delete": true}]}`))
 	f.Add([]byte(`{"mutations": [{"key": [1]}]} x`))
+	f.Add([]byte(`{"atomic": true, "mutations": [{"key": "YQ==", "add": "-1"}, {"key": "Yg==", "check_only": true, "if_version": 7}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		mutations, err := decodeBatch(bytes.NewReader(body))
+		batch, err := decodeBatch(bytes.NewReader(body))
 		if err != nil {
 			require.False(t, classifyError(classifyBodyError(err)).isRetryable, err)
 		}
-		for _, mutation := range mutations {
-			require.True(t, mutation.Delete || mutation.Value != nil)
+		for _, mutation := range batch.mutations {
+			require.True(t, mutation.Delete || mutation.CheckOnly || mutation.Add != nil || mutation.Value != nil)
 		}
 	})
 }

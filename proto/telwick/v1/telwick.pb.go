@@ -29,6 +29,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FailureReason int32
+
+const (
+	FailureReason_FAILURE_REASON_UNSPECIFIED      FailureReason = 0
+	FailureReason_FAILURE_REASON_CONDITION_FAILED FailureReason = 1
+	// The stored value of an add is no decimal 64-bit integer.
+	FailureReason_FAILURE_REASON_NOT_INTEGER FailureReason = 2
+	FailureReason_FAILURE_REASON_OVERFLOW    FailureReason = 3
+)
+
+// Enum value maps for FailureReason.
+var (
+	FailureReason_name = map[int32]string{
+		0: "FAILURE_REASON_UNSPECIFIED",
+		1: "FAILURE_REASON_CONDITION_FAILED",
+		2: "FAILURE_REASON_NOT_INTEGER",
+		3: "FAILURE_REASON_OVERFLOW",
+	}
+	FailureReason_value = map[string]int32{
+		"FAILURE_REASON_UNSPECIFIED":      0,
+		"FAILURE_REASON_CONDITION_FAILED": 1,
+		"FAILURE_REASON_NOT_INTEGER":      2,
+		"FAILURE_REASON_OVERFLOW":         3,
+	}
+)
+
+func (x FailureReason) Enum() *FailureReason {
+	p := new(FailureReason)
+	*p = x
+	return p
+}
+
+func (x FailureReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FailureReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_telwick_v1_telwick_proto_enumTypes[0].Descriptor()
+}
+
+func (FailureReason) Type() protoreflect.EnumType {
+	return &file_telwick_v1_telwick_proto_enumTypes[0]
+}
+
+func (x FailureReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FailureReason.Descriptor instead.
+func (FailureReason) EnumDescriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{0}
+}
+
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -554,9 +607,16 @@ func (x *DeletePrefixResponse) GetDone() bool {
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Must be empty if delete is set.
-	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Delete        bool   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	// Must be empty if delete, check_only or add is set.
+	Value  []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete bool   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	// As in PutRequest.
+	IfVersion *uint64 `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	IfAbsent  bool    `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Makes a mutation of an atomic batch only a condition.
+	CheckOnly bool `protobuf:"varint,6,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
+	// Is added to the stored value, which must be a decimal 64-bit integer, or absent for 0.
+	Add           *int64 `protobuf:"zigzag64,7,opt,name=add,proto3,oneof" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,10 +672,40 @@ func (x *Mutation) GetDelete() bool {
 	return false
 }
 
+func (x *Mutation) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+func (x *Mutation) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
+func (x *Mutation) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
+}
+
+func (x *Mutation) GetAdd() int64 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 10,000, with up to 16 MiB of keys and values. The last mutation of a key wins.
-	Mutations     []*Mutation `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Up to 10,000, with up to 16 MiB of keys and values. The last mutation of a key wins, but a key with if_version or add must occur once.
+	Mutations []*Mutation `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Needs up to 1,000 mutations and 4 MiB, with distinct keys of one {tag}.
+	Atomic        bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,10 +747,24 @@ func (x *BatchRequest) GetMutations() []*Mutation {
 	return nil
 }
 
+func (x *BatchRequest) GetAtomic() bool {
+	if x != nil {
+		return x.Atomic
+	}
+	return false
+}
+
 type BatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each mutation, the version that it wrote, or 0 if it failed, was only a check, or a later one of its key replaced it.
+	Versions []uint64 `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// For each mutation, the result of its applied add, or 0. Empty if the batch has no add.
+	Values []int64 `protobuf:"zigzag64,2,rep,packed,name=values,proto3" json:"values,omitempty"`
+	// The mutations that failed, in order, and the reason of each.
+	FailedIndexes  []uint32        `protobuf:"varint,3,rep,packed,name=failed_indexes,json=failedIndexes,proto3" json:"failed_indexes,omitempty"`
+	FailureReasons []FailureReason `protobuf:"varint,4,rep,packed,name=failure_reasons,json=failureReasons,proto3,enum=telwick.v1.FailureReason" json:"failure_reasons,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -691,6 +795,34 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
 	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchResponse) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetValues() []int64 {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetFailedIndexes() []uint32 {
+	if x != nil {
+		return x.FailedIndexes
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetFailureReasons() []FailureReason {
+	if x != nil {
+		return x.FailureReasons
+	}
+	return nil
 }
 
 // ScanRequest asks for the page that starts at token. Every other field is repeated on each page.
@@ -1625,14 +1757,27 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"held_count\x18\x02 \x01(\x04R\theldCount\x12\x1d\n" +
 	"\n" +
 	"next_token\x18\x03 \x01(\tR\tnextToken\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done\"J\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\"\xd8\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"B\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\"\n" +
+	"\n" +
+	"if_version\x18\x04 \x01(\x04H\x00R\tifVersion\x88\x01\x01\x12\x1b\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x06 \x01(\bR\tcheckOnly\x12\x15\n" +
+	"\x03add\x18\a \x01(\x12H\x01R\x03add\x88\x01\x01B\r\n" +
+	"\v_if_versionB\x06\n" +
+	"\x04_add\"Z\n" +
 	"\fBatchRequest\x122\n" +
-	"\tmutations\x18\x01 \x03(\v2\x14.telwick.v1.MutationR\tmutations\"\x0f\n" +
-	"\rBatchResponse\"\xe6\x01\n" +
+	"\tmutations\x18\x01 \x03(\v2\x14.telwick.v1.MutationR\tmutations\x12\x16\n" +
+	"\x06atomic\x18\x02 \x01(\bR\x06atomic\"\xae\x01\n" +
+	"\rBatchResponse\x12\x1a\n" +
+	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\x12R\x06values\x12%\n" +
+	"\x0efailed_indexes\x18\x03 \x03(\rR\rfailedIndexes\x12B\n" +
+	"\x0ffailure_reasons\x18\x04 \x03(\x0e2\x19.telwick.v1.FailureReasonR\x0efailureReasons\"\xe6\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x18\n" +
@@ -1700,7 +1845,12 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\t \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId2\xa2\x06\n" +
+	" \x01(\tR\tclusterId*\x91\x01\n" +
+	"\rFailureReason\x12\x1e\n" +
+	"\x1aFAILURE_REASON_UNSPECIFIED\x10\x00\x12#\n" +
+	"\x1fFAILURE_REASON_CONDITION_FAILED\x10\x01\x12\x1e\n" +
+	"\x1aFAILURE_REASON_NOT_INTEGER\x10\x02\x12\x1b\n" +
+	"\x17FAILURE_REASON_OVERFLOW\x10\x032\xa2\x06\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x12B\n" +
 	"\aGetMany\x12\x1a.telwick.v1.GetManyRequest\x1a\x1b.telwick.v1.GetManyResponse\x126\n" +
@@ -1727,77 +1877,80 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 	return file_telwick_v1_telwick_proto_rawDescData
 }
 
+var file_telwick_v1_telwick_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_telwick_v1_telwick_proto_goTypes = []any{
-	(*GetRequest)(nil),            // 0: telwick.v1.GetRequest
-	(*GetResponse)(nil),           // 1: telwick.v1.GetResponse
-	(*GetManyRequest)(nil),        // 2: telwick.v1.GetManyRequest
-	(*GetManyResponse)(nil),       // 3: telwick.v1.GetManyResponse
-	(*PutRequest)(nil),            // 4: telwick.v1.PutRequest
-	(*PutResponse)(nil),           // 5: telwick.v1.PutResponse
-	(*DeleteRequest)(nil),         // 6: telwick.v1.DeleteRequest
-	(*DeleteResponse)(nil),        // 7: telwick.v1.DeleteResponse
-	(*DeletePrefixRequest)(nil),   // 8: telwick.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),  // 9: telwick.v1.DeletePrefixResponse
-	(*Mutation)(nil),              // 10: telwick.v1.Mutation
-	(*BatchRequest)(nil),          // 11: telwick.v1.BatchRequest
-	(*BatchResponse)(nil),         // 12: telwick.v1.BatchResponse
-	(*ScanRequest)(nil),           // 13: telwick.v1.ScanRequest
-	(*Record)(nil),                // 14: telwick.v1.Record
-	(*ScanResponse)(nil),          // 15: telwick.v1.ScanResponse
-	(*Recovery)(nil),              // 16: telwick.v1.Recovery
-	(*Cut)(nil),                   // 17: telwick.v1.Cut
-	(*CreateCutRequest)(nil),      // 18: telwick.v1.CreateCutRequest
-	(*RenewCutRequest)(nil),       // 19: telwick.v1.RenewCutRequest
-	(*DeleteCutRequest)(nil),      // 20: telwick.v1.DeleteCutRequest
-	(*DeleteCutResponse)(nil),     // 21: telwick.v1.DeleteCutResponse
-	(*ListCutsRequest)(nil),       // 22: telwick.v1.ListCutsRequest
-	(*ListCutsResponse)(nil),      // 23: telwick.v1.ListCutsResponse
-	(*ScanChangesRequest)(nil),    // 24: telwick.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil),   // 25: telwick.v1.ScanChangesResponse
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(FailureReason)(0),            // 0: telwick.v1.FailureReason
+	(*GetRequest)(nil),            // 1: telwick.v1.GetRequest
+	(*GetResponse)(nil),           // 2: telwick.v1.GetResponse
+	(*GetManyRequest)(nil),        // 3: telwick.v1.GetManyRequest
+	(*GetManyResponse)(nil),       // 4: telwick.v1.GetManyResponse
+	(*PutRequest)(nil),            // 5: telwick.v1.PutRequest
+	(*PutResponse)(nil),           // 6: telwick.v1.PutResponse
+	(*DeleteRequest)(nil),         // 7: telwick.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 8: telwick.v1.DeleteResponse
+	(*DeletePrefixRequest)(nil),   // 9: telwick.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),  // 10: telwick.v1.DeletePrefixResponse
+	(*Mutation)(nil),              // 11: telwick.v1.Mutation
+	(*BatchRequest)(nil),          // 12: telwick.v1.BatchRequest
+	(*BatchResponse)(nil),         // 13: telwick.v1.BatchResponse
+	(*ScanRequest)(nil),           // 14: telwick.v1.ScanRequest
+	(*Record)(nil),                // 15: telwick.v1.Record
+	(*ScanResponse)(nil),          // 16: telwick.v1.ScanResponse
+	(*Recovery)(nil),              // 17: telwick.v1.Recovery
+	(*Cut)(nil),                   // 18: telwick.v1.Cut
+	(*CreateCutRequest)(nil),      // 19: telwick.v1.CreateCutRequest
+	(*RenewCutRequest)(nil),       // 20: telwick.v1.RenewCutRequest
+	(*DeleteCutRequest)(nil),      // 21: telwick.v1.DeleteCutRequest
+	(*DeleteCutResponse)(nil),     // 22: telwick.v1.DeleteCutResponse
+	(*ListCutsRequest)(nil),       // 23: telwick.v1.ListCutsRequest
+	(*ListCutsResponse)(nil),      // 24: telwick.v1.ListCutsResponse
+	(*ScanChangesRequest)(nil),    // 25: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),   // 26: telwick.v1.ScanChangesResponse
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
-	14, // 0: telwick.v1.GetManyResponse.records:type_name -> telwick.v1.Record
-	10, // 1: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
-	14, // 2: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
-	16, // 3: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
-	26, // 4: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
-	26, // 5: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
-	27, // 6: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
-	27, // 7: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
-	17, // 8: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
-	14, // 9: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	0,  // 10: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	2,  // 11: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
-	4,  // 12: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	6,  // 13: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	8,  // 14: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
-	11, // 15: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	13, // 16: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	24, // 17: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	18, // 18: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
-	19, // 19: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
-	20, // 20: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
-	22, // 21: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
-	1,  // 22: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	3,  // 23: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
-	5,  // 24: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	7,  // 25: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	9,  // 26: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
-	12, // 27: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	15, // 28: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	25, // 29: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	17, // 30: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
-	17, // 31: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
-	21, // 32: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
-	23, // 33: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
-	22, // [22:34] is the sub-list for method output_type
-	10, // [10:22] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 0: telwick.v1.GetManyResponse.records:type_name -> telwick.v1.Record
+	11, // 1: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
+	0,  // 2: telwick.v1.BatchResponse.failure_reasons:type_name -> telwick.v1.FailureReason
+	15, // 3: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
+	17, // 4: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
+	27, // 5: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
+	27, // 6: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
+	28, // 7: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
+	28, // 8: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
+	18, // 9: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
+	15, // 10: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	1,  // 11: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	3,  // 12: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
+	5,  // 13: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	7,  // 14: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	9,  // 15: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
+	12, // 16: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	14, // 17: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	25, // 18: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	19, // 19: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
+	20, // 20: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
+	21, // 21: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
+	23, // 22: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
+	2,  // 23: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	4,  // 24: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
+	6,  // 25: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	8,  // 26: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	10, // 27: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
+	13, // 28: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	16, // 29: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	26, // 30: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	18, // 31: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
+	18, // 32: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
+	22, // 33: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
+	24, // 34: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
+	23, // [23:35] is the sub-list for method output_type
+	11, // [11:23] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -1807,18 +1960,20 @@ func file_telwick_v1_telwick_proto_init() {
 	}
 	file_telwick_v1_telwick_proto_msgTypes[4].OneofWrappers = []any{}
 	file_telwick_v1_telwick_proto_msgTypes[6].OneofWrappers = []any{}
+	file_telwick_v1_telwick_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_telwick_v1_telwick_proto_goTypes,
 		DependencyIndexes: file_telwick_v1_telwick_proto_depIdxs,
+		EnumInfos:         file_telwick_v1_telwick_proto_enumTypes,
 		MessageInfos:      file_telwick_v1_telwick_proto_msgTypes,
 	}.Build()
 	File_telwick_v1_telwick_proto = out.File

@@ -55,7 +55,10 @@ type KeyValueClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// DeletePrefix deletes one page of the keys under a prefix, except held ones. It is not atomic, and can be repeated.
 	DeletePrefix(ctx context.Context, in *DeletePrefixRequest, opts ...grpc.CallOption) (*DeletePrefixResponse, error)
-	// Batch succeeds only if every mutation is applied. It is not atomic.
+	// Batch applies each mutation whose condition and add succeed, and lists the others in its response.
+	//
+	// With atomic, it applies all at one moment, or fails with FAILED_PRECONDITION and applies none. The status then has a BatchResponse
+	// detail with the failures, or a google.rpc.ErrorInfo detail whose reason is "not_atomic" if the tag spans partitions.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
@@ -218,7 +221,10 @@ type KeyValueServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// DeletePrefix deletes one page of the keys under a prefix, except held ones. It is not atomic, and can be repeated.
 	DeletePrefix(context.Context, *DeletePrefixRequest) (*DeletePrefixResponse, error)
-	// Batch succeeds only if every mutation is applied. It is not atomic.
+	// Batch applies each mutation whose condition and add succeed, and lists the others in its response.
+	//
+	// With atomic, it applies all at one moment, or fails with FAILED_PRECONDITION and applies none. The status then has a BatchResponse
+	// detail with the failures, or a google.rpc.ErrorInfo detail whose reason is "not_atomic" if the tag spans partitions.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)

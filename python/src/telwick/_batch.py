@@ -3,7 +3,6 @@
 import json
 from collections.abc import Iterable, Mapping
 from dataclasses import KW_ONLY, dataclass
-from typing import TypeVar
 
 from ._encoding import encode_base64, encode_key, encode_value
 from ._errors import ConditionFailedError, OutcomeUnknownError
@@ -44,11 +43,12 @@ class BatchResult:
     failure_reasons: list[str]
 
 
-Key = TypeVar("Key", bound=bytes | str)
-Mutations = Mapping[Key, bytes | str | None] | Iterable[Mutation | tuple[Key, bytes | str | None]]
+_Value = bytes | str | None
+_Element = Mutation | tuple[bytes | str, _Value]
+Mutations = Mapping[str, _Value] | Mapping[bytes, _Value] | Mapping[bytes | str, _Value] | Iterable[_Element]
 
 
-def send_batch(transport: Transport, mutations: Mutations[Key], *, is_atomic: bool) -> BatchResult:
+def send_batch(transport: Transport, mutations: Mutations, *, is_atomic: bool) -> BatchResult:
     encoded = _encode_mutations(mutations.items() if isinstance(mutations, Mapping) else mutations)
     if not encoded:
         return BatchResult([], [], [], [])
@@ -62,7 +62,7 @@ def send_batch(transport: Transport, mutations: Mutations[Key], *, is_atomic: bo
     return _parse_result(response_body, len(encoded))
 
 
-def _encode_mutations(mutations: Iterable[Mutation | tuple[bytes | str, bytes | str | None]]) -> list[dict[str, str | bool]]:
+def _encode_mutations(mutations: Iterable[_Element]) -> list[dict[str, str | bool]]:
     encoded: list[dict[str, str | bool]] = []
     size = 0
     for mutation in mutations:

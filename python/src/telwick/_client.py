@@ -3,7 +3,7 @@ import ssl
 from collections.abc import Generator, Sequence
 from urllib.parse import quote
 
-from ._batch import BatchResult, Key, Mutations, send_batch
+from ._batch import BatchResult, Mutations, send_batch
 from ._checkpoint import Checkpoint
 from ._cut import Cut, build_create_request, build_delete_request, build_renew_request, get_cut_id, parse_cuts
 from ._encoding import encode_key, encode_text, encode_value
@@ -80,14 +80,14 @@ class Client:
         """Delete key, which may be absent. Raise ConditionFailedError if its version is not if_version."""
         self._transport.send_with_retries(Request("DELETE", _format_key_target(key), headers=_format_condition(if_version)))
 
-    def write_batch(self, mutations: Mutations[Key]) -> BatchResult:
+    def write_batch(self, mutations: Mutations) -> BatchResult:
         """Apply up to 10,000 mutations and 16 MiB, not atomically. Each is a Mutation, or a key and a value; None deletes.
 
         A failed condition or add raises nothing: the result lists it, and the other mutations are applied.
         """
         return send_batch(self._transport, mutations, is_atomic=False)
 
-    def commit(self, mutations: Mutations[Key]) -> BatchResult:
+    def commit(self, mutations: Mutations) -> BatchResult:
         """Apply up to 1,000 mutations and 4 MiB, with distinct keys of one {tag}, at one moment.
 
         Raise ConditionFailedError if a condition or an add fails, or NotAtomicError if the tag spans partitions.
