@@ -26,6 +26,9 @@ var (
 	// ErrPermissionDenied reports a certificate whose role does not allow the call, or a write to a
 	// cluster that is read-only or that a copy has locked.
 	ErrPermissionDenied error
+	// ErrHeld reports a write that would overwrite or delete a key under a legal hold. It wraps ErrPermissionDenied.
+	// Batch and PutRun return it with a result, and have applied their other mutations.
+	ErrHeld error
 	// ErrWrongCluster reports endpoints of different clusters, or nodes of another cluster than
 	// Config.ClusterID or the one that the client first reached.
 	ErrWrongCluster error
@@ -36,7 +39,7 @@ var (
 	// ErrDiskFull reports that a full disk refused a put until it timed out, or that a cut does not fit.
 	ErrDiskFull error
 	// ErrOutcomeUnknown reports a write that may have taken effect, or may yet. It wraps the cause.
-	// A write that fails with any other error had no effect.
+	// A write that fails with any other error had no effect, except for a batch with ErrHeld.
 	ErrOutcomeUnknown error
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed error
@@ -60,6 +63,7 @@ func init() {
 	ErrTooLarge = kvclient.ErrTooLarge
 	ErrUnauthenticated = kvclient.ErrUnauthenticated
 	ErrPermissionDenied = kvclient.ErrPermissionDenied
+	ErrHeld = kvclient.ErrHeld
 	ErrWrongCluster = kvclient.ErrWrongCluster
 	ErrUnavailable = kvclient.ErrUnavailable
 	ErrOverloaded = kvclient.ErrOverloaded

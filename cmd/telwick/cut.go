@@ -22,8 +22,8 @@ func newCutCommand() *cobra.Command {
 	return command
 }
 
-// setCutAction adds the client flags to command, and makes it call action.
-func setCutAction(command *cobra.Command, action func(ctx context.Context, store *kvclient.Client, arguments []string) error) *cobra.Command {
+// setStoreAction adds the client flags to command, and makes it call action.
+func setStoreAction(command *cobra.Command, action func(ctx context.Context, store *kvclient.Client, arguments []string) error) *cobra.Command {
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.useClient(func(store *kvclient.Client) error { return action(command.Context(), store, arguments) })
@@ -61,7 +61,7 @@ holds each write that was acknowledged or read before that one was sent.`,
 	}
 	getTTL, isJSON := addTTLFlag(command), addJSONFlag(command)
 	prefix := command.Flags().String("prefix", "", "with a whole {tag}: hold only the keys with this prefix, and pause only their leaders")
-	return setCutAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
+	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
 		ttl, err := getTTL()
 		if err != nil {
 			return err
@@ -82,7 +82,7 @@ holds each write that was acknowledged or read before that one was sent.`,
 func newCutListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the cuts, oldest first", Args: cobra.NoArgs}
 	isJSON := addJSONFlag(command)
-	return setCutAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
+	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
 		cuts, err := store.ListCuts(ctx)
 		if err != nil {
 			return err
@@ -101,7 +101,7 @@ func newCutListCommand() *cobra.Command {
 func newCutRenewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "renew ID", Short: "Change when a cut expires", Args: cobra.ExactArgs(1)}
 	getTTL := addTTLFlag(command)
-	return setCutAction(command, func(ctx context.Context, store *kvclient.Client, arguments []string) error {
+	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, arguments []string) error {
 		ttl, err := getTTL()
 		if err != nil {
 			return err
@@ -122,7 +122,7 @@ func newCutDeleteCommand() *cobra.Command {
 		Long:  "Release a cut and its disk space. The command also succeeds if the cut has already ended.",
 		Args:  cobra.ExactArgs(1),
 	}
-	return setCutAction(command, func(ctx context.Context, store *kvclient.Client, arguments []string) error {
+	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, arguments []string) error {
 		if err := store.DeleteCut(ctx, arguments[0]); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 // The exit codes of every command.
 const (
 	exitSuccess = 0
-	// exitNegative is a negative result: a missing key, a failed condition, a difference.
+	// exitNegative is a negative result: a missing key, a failed condition, a held key, a difference.
 	exitNegative = 1
 	// exitInvalid is invalid usage or input. The same command would fail again.
 	exitInvalid = 2
@@ -44,6 +44,9 @@ func getExitCode(err error) int {
 	}
 	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrCutsUnsupported) {
 		return exitIncomplete
+	}
+	if kvclient.IsHeld(err) {
+		return exitNegative
 	}
 	switch pb.ToError(err).Code {
 	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_WRONG_CLUSTER:

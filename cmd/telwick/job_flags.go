@@ -75,7 +75,7 @@ func addRateFlag(command *cobra.Command, maxRate *float64) {
 // or could not finish. In the second case it adds advice, if there is any.
 func classifyJobError(err error, advice string) error {
 	switch {
-	case err == nil || getExitCode(err) == exitInvalid:
+	case err == nil || getExitCode(err) == exitInvalid || kvclient.IsHeld(err):
 		return err
 	case errors.As(err, new(*continuity.RollbackError)): // It has its own advice.
 	case errors.Is(err, job.ErrSuperseded): // The job goes on elsewhere.

@@ -31,11 +31,17 @@ func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult,
 	defer c.callers.addCalls(-1)
 	id, state := c.newRequestID(), c.newRetryState()
 	response, err := c.sendWriteRequest(ctx, request, &id, &state, func() (*pb.Route, error) { return c.locateOperation(&operations[0]), nil })
-	if err != nil {
+	switch {
+	case IsHeld(err):
+		for _, ordinal := range state.lockedOrdinals {
+			operations[ordinal].err = ErrHeld
+		}
+	case err != nil:
 		return BatchResult{}, err
-	}
-	for i := range operations {
-		operations[i].recordResponse(response)
+	default:
+		for i := range operations {
+			operations[i].recordResponse(response)
+		}
 	}
 	result := collectResults(operations)
 	if len(result.Failures) > 0 {

@@ -196,12 +196,17 @@ type cutRouter struct {
 // routeToPins makes e, which has not run, read the cut of the options.
 func (f *pageFetch) routeToPins(ctx context.Context, e *exchange[pageReply]) {
 	f.cutID, _ = parseCutID(f.options.Cut) // The options are valid.
-	router, send := &cutRouter{cutLocator: f.client.getCutLocator(f.cutID), from: f.interval.Start, state: e.state}, e.send
+	e.routeToPins(ctx, f.cutID, f.interval.Start)
+}
+
+// routeToPins makes e, which has not run, ask the nodes that have the position from of a cut.
+func (e *exchange[Response]) routeToPins(ctx context.Context, cutID uint64, from position.Position) {
+	router, send := &cutRouter{cutLocator: e.client.getCutLocator(cutID), from: from, state: e.state}, e.send
 	e.locate = func() (*pb.Route, error) { return router.locate(ctx) }
-	e.send = func(partitionID uint64, target wire.Target, done func(pageReply, error)) wire.StartedCall {
-		return send(partitionID, target, func(reply pageReply, err error) {
+	e.send = func(partitionID uint64, target wire.Target, done func(Response, error)) wire.StartedCall {
+		return send(partitionID, target, func(response Response, err error) {
 			router.recordResult(target.NodeID, err)
-			done(reply, err)
+			done(response, err)
 		})
 	}
 }

@@ -52,7 +52,7 @@ func (g *Grant) Open(ctx context.Context, interval position.Interval) error {
 	requests.SetLimit(g.client.GetFanOut())
 	for part := range g.client.divideByRoute(interval) {
 		requests.Go(func() error {
-			return g.client.writeToEachOwner(requestCtx, part, g.newRequest, func(request *pb.WriteRequest, response *pb.WriteResponse) {
+			return Writer{Client: g.client}.writeToEachOwner(requestCtx, part, g.newRequest, func(request *pb.WriteRequest, response *pb.WriteResponse) {
 				tokens.Store(request.PartitionId, response.GrantToken)
 			})
 		})

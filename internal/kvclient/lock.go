@@ -36,7 +36,7 @@ func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNex
 			return &pb.WriteRequest{LockChange: &pb.LockChange{ExpectedState: lock.State, ExpectedGeneration: lock.Generation, Next: next.WithInterval(part)}}
 		}
 		requests.Go(func() error {
-			return c.writeToEachOwner(ctx, lock.Interval(), newRequest, func(_ *pb.WriteRequest, response *pb.WriteResponse) {
+			return Writer{Client: c}.writeToEachOwner(ctx, lock.Interval(), newRequest, func(_ *pb.WriteRequest, response *pb.WriteResponse) {
 				if len(response.FailedOrdinals) > 0 {
 					hasConflict.Store(true)
 				}
@@ -61,9 +61,9 @@ func (c *Client) ReleaseLock(ctx context.Context, interval position.Interval, ge
 }
 
 // writeToEachOwner sends the result of newRequest to each partition that owns a part of interval by now.
-func (c *Client) writeToEachOwner(ctx context.Context, interval position.Interval, newRequest func(part position.Interval) *pb.WriteRequest,
+func (w Writer) writeToEachOwner(ctx context.Context, interval position.Interval, newRequest func(part position.Interval) *pb.WriteRequest,
 	handleResponse func(*pb.WriteRequest, *pb.WriteResponse)) error {
-	state := c.newRetryState()
+	c, state := w.Client, w.newRetryState()
 	for rest := interval; !rest.IsEmpty(); {
 		part := rest
 		if route, owned := c.table.LocateInterval(rest.Start); route != nil {
@@ -77,7 +77,7 @@ func (c *Client) writeToEachOwner(ctx context.Context, interval position.Interva
 			return err
 		}
 		handleResponse(request, response)
-		rest.Start, state = part.End, c.newRetryState()
+		rest.Start, state = part.End, w.newRetryState()
 	}
 	return nil
 }
@@ -91,12 +91,13 @@ func (c *Client) locateInterval(interval position.Interval) (*pb.Route, error) {
 	return route, nil
 }
 
-// selectUnlocked returns the independent operations that a partition has refused only for the other keys of their request.
-func selectUnlocked(operations []*operation, lockedOrdinals []uint32) []*operation {
+// selectUnlocked returns the operations to send again after refusal, which is only for the keys with lockedOrdinals.
+// A lock stops a whole batch, and a hold only its own keys.
+func selectUnlocked(operations []*operation, refusal error, lockedOrdinals []uint32) []*operation {
 	if len(lockedOrdinals) == 0 {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool {
-		return !o.isIndependent || slices.Contains(lockedOrdinals, o.mutation.Ordinal)
+		return (!o.isIndependent && !errors.Is(refusal, ErrHeld)) || slices.Contains(lockedOrdinals, o.mutation.Ordinal)
 	})
 }

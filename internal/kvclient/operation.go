@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -27,6 +28,11 @@ type operation struct {
 	sum   int64
 	value []byte
 	err   error
+}
+
+// failsBatch is false for a success, and for a failure that BatchResult lists.
+func (o *operation) failsBatch() bool {
+	return o.err != nil && !errors.Is(o.err, ErrConditionFailed) && !IsHeld(o.err)
 }
 
 func (o *operation) getSize() int { return len(o.mutation.Key) + len(o.mutation.Value) }

@@ -44,7 +44,7 @@ func (w Writer) PutRun(ctx context.Context, run *Run, interval position.Interval
 		}
 		return BatchResult{}, err
 	}
-	return write.result, nil
+	return write.result, write.result.checkHeld()
 }
 
 // runWrite is one call of PutRun. It sends the parts of a divided run in order.
@@ -79,14 +79,19 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	case err == nil:
 		w.recordResponse(run.RecordCount(), response)
 		return nil
-	case !errors.Is(err, errMultiplePartitions):
+	case !errors.Is(err, errMultiplePartitions) && !IsHeld(err):
 		return err
 	}
+	isHeld := IsHeld(err)
 	operations, err := w.decodeOperations(request.Run)
 	if err != nil {
 		return err
 	}
 	switch _, rest := c.table.LocateInterval(bound); {
+	case isHeld:
+		if err := w.sendBatch(ctx, selectUnheld(operations, state.lockedOrdinals)); err != nil {
+			return err
+		}
 	case state.mayHaveEffect:
 		// The parts keep the ID and the ordinals of the run, so each owner recognizes a duplicate.
 		c.sendWritePart(ctx, id, operations, state)
@@ -147,7 +152,7 @@ func (w *runWrite) sendHalves(ctx context.Context, operations []*operation, inte
 
 func (w *runWrite) recordOperations(operations []*operation) error {
 	for _, o := range operations {
-		if o.err != nil && !errors.Is(o.err, ErrConditionFailed) {
+		if o.failsBatch() {
 			return o.err
 		}
 		w.result.addOutcome(o.version, o.err)

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -30,7 +31,7 @@ func IfVersion(version uint64) WriteOption {
 func IfAbsent() WriteOption { return WriteOption{condition: pb.Condition_CONDITION_ABSENT} }
 
 // Put stores value under key, and returns the new version once a majority of replicas has it on
-// disk. See ErrConditionFailed and ErrOutcomeUnknown.
+// disk. See ErrConditionFailed, ErrHeld and ErrOutcomeUnknown.
 func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOption) (version uint64, err error) {
 	o := &operation{mutation: pb.Mutation{Key: key, Value: value}}
 	if err := executeWrite(ctx, &c.puts, o, options); err != nil {
@@ -109,7 +110,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 		})
 	default:
 		failOperations(operations, err)
-		if unlocked := selectUnlocked(operations, state.lockedOrdinals); len(unlocked) > 0 && len(unlocked) < len(operations) {
+		if unlocked := selectUnlocked(operations, err, state.lockedOrdinals); len(unlocked) > 0 && len(unlocked) < len(operations) {
 			failOperations(unlocked, nil)
 			state.lockedOrdinals = nil
 			c.sendWritePart(ctx, id, unlocked, state)
@@ -151,9 +152,12 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		state.callDeadline = c.newCallDeadline(ctx, time.Now())
 	}
 	method := wire.MethodWrite
-	if request.LockChange.IsUnlock() {
+	switch {
+	case request.LockChange.IsUnlock():
 		method = wire.MethodUnlock
-	} else if request.NeedsLevel2() {
+	case hold.NeedsAdmin(request):
+		method = wire.MethodRemoveHolds
+	case request.NeedsLevel2():
 		method = wire.MethodWriteLevel2
 	}
 	values := c.encodeValues(request)

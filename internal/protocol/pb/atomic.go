@@ -13,7 +13,7 @@ func (m *Mutation) ReadsRecord() bool { return m.Condition != Condition_CONDITIO
 
 // NeedsLevel2 reports whether a replica of release 0.3.0 would apply the request, even with plain values, as another one.
 func (r *WriteRequest) NeedsLevel2() bool {
-	return r.IsAtomic || slices.ContainsFunc(r.Mutations, func(mutation *Mutation) bool { return mutation.Add != nil })
+	return r.IsAtomic || r.HoldChange != nil || slices.ContainsFunc(r.Mutations, func(mutation *Mutation) bool { return mutation.Add != nil })
 }
 
 // ValidateAction checks that the mutation is exactly one of a put, a delete, an add and a check.

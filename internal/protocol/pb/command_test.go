@@ -50,7 +50,7 @@ func populate(t *testing.T, message protoreflect.Message) {
 			protoreflect.BytesKind:   protoreflect.ValueOfBytes([]byte(field.Name())),
 		}[field.Kind()]
 		switch {
-		case field.Name() == "lock_change", field.Name() == "grant_request": // They are rare, and have no value to copy.
+		case field.Name() == "lock_change", field.Name() == "grant_request", field.Name() == "hold_change": // They are rare, and have no value to copy.
 		case field.Message() != nil && field.IsList():
 			populate(t, message.Mutable(field).List().AppendMutable().Message())
 		case field.Message() != nil:

@@ -61,6 +61,8 @@ const (
 	WriteFence
 	// WriteGrant changes no state; see GrantRequest.
 	WriteGrant
+	// WriteHoldChange adds or removes legal holds.
+	WriteHoldChange
 )
 
 // Kind returns the action of r. Validate refuses a request with the fields of several.
@@ -68,6 +70,8 @@ func (r *WriteRequest) Kind() WriteKind {
 	switch {
 	case r.Sequence == FenceSequence:
 		return WriteFence
+	case r.HoldChange != nil:
+		return WriteHoldChange
 	case r.GrantRequest != nil:
 		return WriteGrant
 	case r.Run != nil:

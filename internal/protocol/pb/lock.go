@@ -99,13 +99,16 @@ func (c *LockChange) validate() error {
 // A fence carries a lock change without effect, which gives it an interval.
 const FenceSequence = math.MaxUint64
 
-// Interval returns the interval of a run, a grant request or a lock change.
+// Interval returns the interval of a run, a grant request, a hold change or a lock change.
 func (r *WriteRequest) Interval() position.Interval {
 	if r.Run != nil {
 		return r.Run.Interval()
 	}
 	if r.GrantRequest != nil {
 		return r.GrantRequest.Interval()
+	}
+	if r.HoldChange != nil {
+		return r.HoldChange.Interval()
 	}
 	return r.LockChange.GetNext().Interval()
 }

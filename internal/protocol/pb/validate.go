@@ -26,7 +26,7 @@ func ValidateRecord(key, value []byte) error {
 }
 
 // Validate returns a non-retryable error if the request is malformed or too large. It does not
-// examine a run.
+// examine a run or a hold change.
 func (r *WriteRequest) Validate() error {
 	if r.Kind() == WriteFence && r.LockChange == nil {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "the sequence %d is reserved for a fence, which has only a lock change", r.Sequence)
@@ -45,15 +45,19 @@ func (r *WriteRequest) Validate() error {
 			return nil
 		}
 	case WriteLockChange, WriteFence:
-		if len(r.Mutations) == 0 && r.Run == nil && r.GrantRequest == nil {
+		if len(r.Mutations) == 0 && r.Run == nil && r.GrantRequest == nil && r.HoldChange == nil {
 			return r.LockChange.validate()
 		}
 	case WriteGrant:
 		if len(r.Mutations) == 0 && r.Run == nil && r.LockChange == nil {
 			return r.GrantRequest.validate()
 		}
+	case WriteHoldChange:
+		if len(r.Mutations) == 0 && r.Run == nil && r.LockChange == nil && r.GrantRequest == nil {
+			return nil
+		}
 	}
-	return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run, a lock change and a grant request")
+	return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run, a lock change, a hold change and a grant request")
 }
 
 func (r *WriteRequest) validateMutations() error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/position"
 )
 
 // computeChecksum reads all of snapshot, and closes it.
@@ -25,6 +26,10 @@ func computeChecksum(ctx context.Context, snapshot statemachine.Snapshot) (*pb.R
 	addNumbers(state.Partition.Epoch, state.Applied.NextVersion, state.Applied.EvictedCount, uint64(len(state.Requests)))
 	for _, lock := range state.Locks {
 		addNumbers(uint64(lock.State), lock.Generation, lock.Interval().Start.Hash(), lock.Interval().End.Hash())
+	}
+	if snapshot.Holds != nil { // The checksum of a replica without holds is that of release 0.3.0.
+		summary := snapshot.Holds.Summarize(position.All())
+		addNumbers(summary.Count, summary.Digest)
 	}
 	err := snapshot.View.Iterate(ctx, func(_ uint64, key, value []byte, version uint64) error {
 		addNumbers(uint64(len(key)), uint64(len(value)), version)

@@ -78,6 +78,8 @@ type Config struct {
 	WriteMemory int64
 	// RecentWriteMemory bounds the written keys that the replicas remember for change scans, beyond 16 KiB each. It defaults to 8 MiB.
 	RecentWriteMemory int64
+	// HoldMemory is the size of its replicas' legal holds from which a leader refuses further ones. It defaults to 512 MiB.
+	HoldMemory int64
 	// MaxConcurrentGets bounds the get requests that read storage at a time, each of which can take
 	// 4 MiB. It defaults to 64.
 	MaxConcurrentGets int64

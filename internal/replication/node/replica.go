@@ -126,5 +126,6 @@ func (r *replica) buildReport() *pb.ReplicaReport {
 	report.Size, report.HasSize = uint64(size), isEstimated
 	report.WritesPerSecond, report.ScannedRecordsPerSecond = r.load.GetRates()
 	report.LockedBy = r.apply.applier.GetLockHolder()
+	report.HoldCount = r.apply.applier.GetHolds().CountFrom(r.group.Span().Interval.Start)
 	return report
 }

@@ -34,9 +34,11 @@ func newService(shared *shared) *service {
 }
 
 func (s *service) register(server *wire.Server) {
-	wire.MethodWrite.HandleAsync(server, s.writeUnlessUnlock)
-	wire.MethodWriteLevel2.HandleAsync(server, s.writeUnlessUnlock)
+	wire.MethodWrite.HandleAsync(server, s.writeWithoutAdminRole)
+	wire.MethodWriteLevel2.HandleAsync(server, s.writeWithoutAdminRole)
 	wire.MethodUnlock.HandleAsync(server, s.write)
+	wire.MethodRemoveHolds.HandleAsync(server, s.write)
+	wire.MethodListHolds.Handle(server, s.listHolds)
 	wire.MethodGet.Handle(server, s.get)
 	wire.MethodGetUptime.Handle(server, s.getUptime)
 	wire.MethodMove.Handle(server, s.move)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -35,6 +36,9 @@ func (t *Table) OpenReader(cutID uint64, from position.Position, onDamage func(e
 
 // GetWatermark describes the replica at the cut.
 func (r *Reader) GetWatermark() *pb.Watermark { return r.watermark }
+
+// GetHolds returns the holds of the replica at the cut.
+func (r *Reader) GetHolds() *hold.Table { return r.pin.Holds }
 
 // AddHead is statemachine.History.AddHead.
 func (r *Reader) AddHead(watermark *pb.Watermark) *pb.Watermark {

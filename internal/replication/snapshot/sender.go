@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
@@ -51,7 +50,10 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 			err = fmt.Errorf("%w: %w", group.ErrSnapshotStalled, err)
 		}
 	}()
-	reply, err := exchangeMessages(stream, &pb.SnapshotHeader{State: snapshot.State, StoredSize: uint64(snapshot.View.EstimateStoredSize())})
+	if err := writeHeader(stream, snapshot); err != nil {
+		return false, err
+	}
+	reply, err := readReply(stream)
 	if reply.GetIsCurrent() || err != nil {
 		return reply.GetIsCurrent(), err
 	}
@@ -67,7 +69,10 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	if err != nil {
 		return false, err
 	}
-	reply, err = exchangeMessages(stream, trailer)
+	if err := stream.writeMessage(trailer); err != nil {
+		return false, err
+	}
+	reply, err = readReply(stream)
 	return reply.GetIsCurrent(), err
 }
 
@@ -98,11 +103,8 @@ func (s *Sender) dialNode(ctx context.Context, nodeID uint64) (*wire.Conn, error
 	return s.Dialer.Dial(ctx, wire.Target{Address: address, NodeID: nodeID}, pb.Channel_CHANNEL_SNAPSHOT)
 }
 
-// exchangeMessages sends message, and returns the reply or its error.
-func exchangeMessages(stream *stream, message proto.Message) (*pb.SnapshotReply, error) {
-	if err := stream.writeMessage(message); err != nil {
-		return nil, err
-	}
+// readReply returns the next reply, or its error.
+func readReply(stream *stream) (*pb.SnapshotReply, error) {
 	reply := &pb.SnapshotReply{}
 	if err := stream.readMessage(reply); err != nil {
 		return nil, err

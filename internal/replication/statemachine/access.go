@@ -4,8 +4,8 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// checkWriteAccess is the one place where a partition's replicated state refuses a writer. Since it runs when
-// the entry applies, it binds every later leader, and a request that arrives after any delay.
+// checkWriteAccess refuses a writer, as checkHolds refuses a key. Since both run when
+// the entry applies, they bind every later leader, and a request that arrives after any delay.
 func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
 	// An import of release 0.3.0 fences its predecessor. Once the fence is evicted, the eviction floor takes its place.
 	if _, isFenced := s.requests.findResult(requestID{request.ClientId, pb.FenceSequence}); isFenced {
@@ -15,7 +15,7 @@ func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
 	switch request.Kind() {
 	case pb.WriteLockChange, pb.WriteFence:
 		return s.locks.checkCapacity(request.LockChange)
-	case pb.WriteMutations, pb.WriteRun, pb.WriteGrant:
+	case pb.WriteMutations, pb.WriteRun, pb.WriteGrant, pb.WriteHoldChange:
 	}
 	switch {
 	case s.descriptor.IsReadOnly:

@@ -59,7 +59,7 @@ func (t *lockTable) checkHolder(request *pb.WriteRequest) *pb.Error {
 		return lock == nil || !lock.IsHeld() || lock.Generation != request.LockGeneration
 	}
 	hasForeignKey := slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return isForeign(t.findLock(mutation.Key)) })
-	if hasForeignKey || (request.Run != nil && slices.ContainsFunc(pb.CoverWithLocks(t.list, request.Run.Interval()), isForeign)) {
+	if hasForeignKey || (len(request.Mutations) == 0 && slices.ContainsFunc(pb.CoverWithLocks(t.list, request.Interval()), isForeign)) {
 		return pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "the write has the generation %d, which does not hold the lock", request.LockGeneration)
 	}
 	return nil

@@ -39,7 +39,7 @@ func countRecordsToChunkEnd(start uint64) int { return fullChunkCount - int(star
 // Store adds the changes since the last Store to batch, so that they commit with the records.
 func (s *State) Store(batch *storage.Batch) {
 	partitionID := s.descriptor.PartitionId
-	s.encodeChanges(func(name string, value []byte) { batch.SetMetadata(partitionID, name, value) })
+	s.encodeChanges(func(name string, value []byte) { batch.SetMetadata(partitionID, name, value) }, func(name string) { batch.DeleteMetadata(partitionID, name) })
 	table, chunkCount := &s.requests, len(s.requests.chunkEnds)
 	for len(table.chunkEnds) > 0 && table.chunkEnds[0] <= s.applied.EvictedCount {
 		batch.DeleteMetadata(partitionID, formatChunkName(table.chunkEnds[0]))
@@ -53,11 +53,11 @@ func (s *State) Store(batch *storage.Batch) {
 // EncodeMetadata returns all metadata of a state that has never been stored. The caller stores it.
 func (s *State) EncodeMetadata() map[string][]byte {
 	metadata := map[string][]byte{}
-	s.encodeChanges(func(name string, value []byte) { metadata[name] = value })
+	s.encodeChanges(func(name string, value []byte) { metadata[name] = value }, func(name string) { delete(metadata, name) })
 	return metadata
 }
 
-func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
+func (s *State) encodeChanges(setMetadata func(name string, value []byte), deleteMetadata func(name string)) {
 	if !s.isDescriptorStored {
 		setMetadata(formatName, []byte{formatVersion})
 		setMetadata(descriptorName, pb.Marshal(s.descriptor))
@@ -74,6 +74,7 @@ func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
 		setMetadata(locksName, pb.Marshal(&pb.WriteLocks{Locks: s.locks.list}))
 		s.locks.isChanged = false
 	}
+	s.holds.encodeChanges(setMetadata, deleteMetadata)
 	if s.table.isChanged {
 		setMetadata(tableName, pb.Marshal(s.GetSharedTable().Export()))
 		s.table.isChanged = false
@@ -103,7 +104,7 @@ func Load(metadata map[string][]byte) (*State, error) {
 	err := errors.Join(proto.Unmarshal(metadata[descriptorName], exported.Partition), proto.Unmarshal(metadata[appliedName], exported.Applied),
 		proto.Unmarshal(metadata[historyName], exported.History), proto.Unmarshal(metadata[locksName], &locks),
 		proto.Unmarshal(metadata[splitsName], exported.Splits), proto.Unmarshal(metadata[tableName], exported.SharedTable))
-	exported.Locks = locks.Locks
+	exported.Locks, exported.HoldChunks = locks.Locks, listHoldChunks(metadata)
 	if err != nil {
 		return nil, fmt.Errorf("decode replica state: %w: %w", storage.ErrCorrupt, err)
 	}
@@ -111,8 +112,11 @@ func Load(metadata map[string][]byte) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode the deduplication table of partition %d: %w: %w", exported.Partition.PartitionId, storage.ErrCorrupt, err)
 	}
-	s := Import(exported)
-	s.isDescriptorStored, s.table.isChanged, s.requests = true, false, requests
+	s, err := Parse(exported)
+	if err != nil {
+		return nil, fmt.Errorf("decode the holds of partition %d: %w: %w", exported.Partition.PartitionId, storage.ErrCorrupt, err)
+	}
+	s.isDescriptorStored, s.table.isChanged, s.requests, s.holds.stored = true, false, requests, s.GetHolds()
 	return s, nil
 }
 

@@ -197,8 +197,9 @@ func TestAddReadsAnEncodedValue(t *testing.T) {
 }
 
 func TestOnlyEntriesThatReadRecordsNeedAWorker(t *testing.T) {
+	r := newTestReplica(t)
 	getAccess := func(mutations ...*pb.Mutation) Access {
-		return GetAccess([]Entry{{Command: &pb.Command{Writes: []*pb.WriteRequest{newRequest(1, true, mutations...)}}}})
+		return NewApplier(r.engine, r.State).GetAccess([]Entry{{Command: &pb.Command{Writes: []*pb.WriteRequest{newRequest(1, true, mutations...)}}}})
 	}
 	require.Equal(t, AccessMemory, getAccess(newPut("{tag}a"), newPut("{tag}b")))
 	require.Equal(t, AccessRead, getAccess(newPut("{tag}a"), newAdd("{tag}b", 0)))

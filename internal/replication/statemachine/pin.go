@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -11,6 +12,7 @@ type Pin struct {
 	Watermark *pb.Watermark
 	History   *History
 	Recent    *RecentWrites
+	Holds     *hold.Table
 }
 
 // OpenPin must directly follow the Apply of a control entry, which has committed every earlier one. It can wait.
@@ -28,7 +30,7 @@ func (a *Applier) OpenPin(groupID uint64) (*Pin, error) {
 	}
 	recent := r.recent.clone()
 	recent.live = r.recent
-	return &Pin{Records: records, Watermark: a.state.NewWatermark(), History: r.history.clone(), Recent: recent}, nil
+	return &Pin{Records: records, Watermark: a.state.NewWatermark(), History: r.history.clone(), Recent: recent, Holds: a.GetHolds()}, nil
 }
 
 // clone closes the open branch, so that the pin does not trust a mark whose holder has later writes.

@@ -35,7 +35,7 @@ func PreviewDescriptors(descriptor *pb.Descriptor, entry Entry) (next, right *pb
 }
 
 // Rebuild returns the first state of the partition that a recovery has given descriptor, within the span of s. It has the
-// history, the locks and the deduplication table of s, and versions above those that a lost history can have used.
+// history, the locks, the holds and the deduplication table of s, and versions above those that a lost history can have used.
 func (s *State) Rebuild(descriptor *pb.Descriptor) (*State, error) {
 	survivor := Import(s.exportWithoutTable())
 	if err := survivor.SkipTimelines(descriptor.GetLastRecovery().GetTimeline() - s.descriptor.GetLastRecovery().GetTimeline()); err != nil {

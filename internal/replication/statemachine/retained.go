@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -47,6 +48,11 @@ func LoadRetainedSpans(engine *storage.Engine, metadata map[string][]byte) (*pb.
 	spans := &pb.RetainedSpans{}
 	if err := proto.Unmarshal(encoded, spans); err != nil {
 		return nil, fmt.Errorf("decode the retained spans: %w: %w", storage.ErrCorrupt, err)
+	}
+	for _, span := range spans.Spans {
+		if _, err := hold.ParseTable(span.GetState().GetHoldChunks()); err != nil {
+			return nil, fmt.Errorf("decode a retained span: %w: %w", storage.ErrCorrupt, err)
+		}
 	}
 	return spans, nil
 }

@@ -60,8 +60,11 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := s.table.checkRequest(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	rejection, err := s.checkHolds(batch, request)
+	if rejection != nil || err != nil {
+		return writeResult{rejection: rejection}, err
+	}
 	var results mutationResults
-	var err error
 	//exhaustive:enforce
 	switch request.Kind() {
 	case pb.WriteMutations:
@@ -73,10 +76,12 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	case pb.WriteFence:
 		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
 		results.failedOrdinals = s.applyLockChange(request)
+	case pb.WriteHoldChange:
+		rejection = s.applyHoldChange(request.HoldChange)
 	case pb.WriteGrant:
 	}
-	if err != nil {
-		return writeResult{}, err
+	if rejection != nil || err != nil {
+		return writeResult{rejection: rejection}, err
 	}
 	unwrittenOrdinals := results.listUnwrittenOrdinals(request)
 	s.locks.recordWrite(request, unwrittenOrdinals)

@@ -1,0 +1,155 @@
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// HoldQuery selects legal holds. A cluster below feature level 2 has none.
+type HoldQuery struct {
+	Interval position.Interval
+	// Case, unless it is empty, selects the holds of that case.
+	Case string
+	// Cut, unless it is empty, names the cut to read.
+	Cut string
+	// IsNeeded, unless it is nil, selects the partitions to ask. The pages then have gaps.
+	IsNeeded func(position.Interval) bool
+
+	isSummary bool
+}
+
+// HoldPage has the holds that overlap Interval, at one moment, in the order of hold.Compare.
+type HoldPage struct {
+	Interval position.Interval
+	// Holds start in Interval, and Inherited are the prefix holds that start before it.
+	Holds, Inherited []hold.Hold
+
+	summary    hold.Summary
+	isReadOnly bool
+}
+
+// ListHolds yields the holds that overlap query.Interval, in order. It ends after an error.
+func (c *Client) ListHolds(ctx context.Context, query HoldQuery) iter.Seq2[hold.Hold, error] {
+	return func(yield func(hold.Hold, error) bool) {
+		for page, err := range c.ListHoldPages(ctx, query) {
+			if err != nil {
+				yield(hold.Hold{}, err)
+				return
+			}
+			if page.Interval.Start == query.Interval.Start {
+				page.Holds = append(page.Inherited, page.Holds...)
+			}
+			for _, h := range page.Holds {
+				if !yield(h, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SummarizeHolds identifies the holds that start in query.Interval, of every case. It reports whether each partition there is read-only.
+func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary hold.Summary, isReadOnly bool, err error) {
+	query.isSummary, isReadOnly = true, true
+	for page, err := range c.ListHoldPages(ctx, query) {
+		if err != nil {
+			return hold.Summary{}, false, err
+		}
+		summary.Add(page.summary)
+		isReadOnly = isReadOnly && page.isReadOnly
+	}
+	return summary, isReadOnly, nil
+}
+
+// ListHoldPages yields consecutive pages that cover query.Interval. It ends after an error.
+func (c *Client) ListHoldPages(ctx context.Context, query HoldQuery) iter.Seq2[HoldPage, error] {
+	return func(yield func(HoldPage, error) bool) {
+		switch err := c.checkHoldsAreSupported(ctx); {
+		case errors.Is(err, ErrHoldsUnsupported):
+			yield(HoldPage{Interval: query.Interval, isReadOnly: true}, nil)
+			return
+		case err != nil:
+			yield(HoldPage{}, err)
+			return
+		}
+		var parts []position.Interval
+		for part := range c.divideByRoute(query.Interval) {
+			if query.IsNeeded == nil || query.IsNeeded(part) {
+				parts = append(parts, part)
+			}
+		}
+		// Most partitions need one page, so only the first pages are concurrent.
+		for group := range slices.Chunk(parts, c.GetFanOut()) {
+			firstPages, err := c.fetchFirstHoldPages(ctx, query, group)
+			for i := 0; i < len(group) && err == nil; i++ {
+				for page := firstPages[i]; err == nil; {
+					if !yield(page, nil) {
+						return
+					}
+					if group[i].Start = page.Interval.End; group[i].IsEmpty() {
+						break
+					}
+					page, err = c.fetchHoldPage(ctx, query, group[i])
+				}
+			}
+			if err != nil {
+				yield(HoldPage{}, err)
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) fetchFirstHoldPages(ctx context.Context, query HoldQuery, parts []position.Interval) ([]HoldPage, error) {
+	pages := make([]HoldPage, len(parts))
+	requests, ctx := errgroup.WithContext(ctx)
+	for i, part := range parts {
+		requests.Go(func() (err error) {
+			pages[i], err = c.fetchHoldPage(ctx, query, part)
+			return err
+		})
+	}
+	return pages, requests.Wait()
+}
+
+// fetchHoldPage returns a page that starts where part does.
+func (c *Client) fetchHoldPage(ctx context.Context, query HoldQuery, part position.Interval) (page HoldPage, err error) {
+	request := &pb.HoldQuery{From: part.Start.Encode(), End: part.End.Encode(), CaseId: query.Case, IsSummary: query.isSummary}
+	e := exchange[*pb.ListHoldsResponse]{
+		client: c, kind: kindGet, state: new(c.newRetryState()),
+		locate: func() (*pb.Route, error) { return c.table.Locate(part.Start), nil },
+		send: func(_ uint64, target wire.Target, done func(*pb.ListHoldsResponse, error)) wire.StartedCall {
+			return wire.MethodListHolds.Start(c.calls, target, request, c.getAttemptTimeout(), done)
+		},
+	}
+	if query.Cut != "" {
+		if request.CutId, err = parseCutID(query.Cut); err != nil {
+			return page, err
+		}
+		e.routeToPins(ctx, request.CutId, part.Start)
+	}
+	response, err := e.run(ctx)
+	if err != nil {
+		return page, err
+	}
+	sent := response.GetPage()
+	page = HoldPage{Interval: part, summary: hold.Summary{Count: sent.GetCount(), Digest: sent.GetDigest()}, isReadOnly: e.watermark.IsReadOnly}
+	var nextErr, holdsErr, inheritedErr error
+	page.Interval.End, nextErr = position.Decode(sent.GetNext())
+	page.Holds, holdsErr = hold.Decode(sent.GetHolds())
+	page.Inherited, inheritedErr = hold.Decode(sent.GetInheritedHolds())
+	if err := cmp.Or(nextErr, holdsErr, inheritedErr); err != nil || page.Interval.IsEmpty() || part.End.Less(page.Interval.End) {
+		return HoldPage{}, wrapf(ErrUnavailable, "the page of holds for %v is malformed, or ends at %v: %v", part, page.Interval.End, err)
+	}
+	return page, nil
+}

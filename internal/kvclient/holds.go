@@ -1,0 +1,150 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+// ErrHeld reports a write that would change a key under a legal hold. It wraps ErrPermissionDenied.
+var ErrHeld = fmt.Errorf("%w: held", ErrPermissionDenied)
+
+// ErrHoldsUnsupported reports a cluster below feature level 2. It wraps ErrInvalidArgument.
+var ErrHoldsUnsupported = fmt.Errorf("%w: the cluster has no legal holds", ErrInvalidArgument)
+
+// IsHeld reports whether err is ErrHeld, and no earlier attempt can have applied.
+func IsHeld(err error) bool { return errors.Is(err, ErrHeld) && !errors.Is(err, ErrOutcomeUnknown) }
+
+// checkHeld returns ErrHeld if a hold has refused one of the mutations of r.
+func (r *BatchResult) checkHeld() error {
+	if count := len(r.Failures) - r.SkippedCount; count > 0 {
+		return fmt.Errorf("%w: the keys of %d mutations are under a legal hold, and only those are refused", ErrHeld, count)
+	}
+	return nil
+}
+
+// selectUnheld fails the operations whose ordinals a hold has refused, and returns the others.
+func selectUnheld(operations []*operation, heldOrdinals []uint32) (unheld []*operation) {
+	for _, o := range operations {
+		if _, isHeld := slices.BinarySearch(heldOrdinals, o.mutation.Ordinal); isHeld {
+			o.err = ErrHeld
+		} else {
+			unheld = append(unheld, o)
+		}
+	}
+	return unheld
+}
+
+// removalBatchCount bounds the holds that RemoveCase has in memory.
+const removalBatchCount = 1 << 16
+
+// AddHolds returns once every partition enforces holds, which it reorders. It is not atomic, and can be repeated after an error.
+func (c *Client) AddHolds(ctx context.Context, holds []hold.Hold) error {
+	return Writer{Client: c}.AddHolds(ctx, holds)
+}
+
+// AddHolds is Client.AddHolds.
+func (w Writer) AddHolds(ctx context.Context, holds []hold.Hold) error {
+	return w.changeHolds(ctx, holds, false)
+}
+
+// RemoveHolds is the inverse of AddHolds. It needs the admin role, unless w has a lock and each of holds has a SourceID.
+func (w Writer) RemoveHolds(ctx context.Context, holds []hold.Hold) error {
+	return w.changeHolds(ctx, holds, true)
+}
+
+// RemoveCase removes the holds of a case, and returns their number. It needs the admin role. It is not atomic, and can be repeated after an error.
+func (c *Client) RemoveCase(ctx context.Context, caseID string) (removedCount int, err error) {
+	if err := hold.ValidateCase(caseID); err != nil {
+		return 0, classifyError(err)
+	}
+	var pending []hold.Hold
+	for page, err := range c.ListHoldPages(ctx, HoldQuery{Interval: position.All(), Case: caseID}) {
+		if err != nil {
+			return 0, err
+		}
+		// An inherited hold can be all that an interrupted change has left.
+		for _, h := range slices.Concat(page.Inherited, page.Holds) {
+			h.SourceID = 0
+			pending = append(pending, h)
+		}
+		removedCount += len(page.Holds)
+		if len(pending) >= removalBatchCount || page.Interval.End.IsEnd() {
+			if err := (Writer{Client: c}).RemoveHolds(ctx, pending); err != nil {
+				return 0, err
+			}
+			pending = pending[:0]
+		}
+	}
+	return removedCount, nil
+}
+
+func (w Writer) changeHolds(ctx context.Context, holds []hold.Hold, isRemoval bool) error {
+	for _, h := range holds {
+		if err := h.Validate(); err != nil {
+			return classifyError(err)
+		}
+	}
+	if len(holds) == 0 {
+		return nil
+	}
+	c := w.Client
+	if err := c.checkHoldsAreSupported(ctx); err != nil {
+		return err
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(c.GetFanOut())
+	holds = hold.Sort(holds)
+	// inherited has the prefix holds that reach into the next partition.
+	var inherited []hold.Hold
+	for part := range c.divideByRoute(position.All()) {
+		count := sort.Search(len(holds), func(i int) bool { return !holds[i].Interval().Start.Less(part.End) })
+		overlapping := holds[:count:count]
+		if len(inherited) > 0 {
+			overlapping = append(inherited, overlapping...)
+		}
+		holds, inherited = holds[count:], nil
+		for _, h := range overlapping {
+			if h.IsPrefix && part.End.Less(h.Interval().End) {
+				inherited = append(inherited, h)
+			}
+		}
+		requests.Go(func() error { return w.sendHoldChanges(ctx, part, overlapping, isRemoval) })
+	}
+	return requests.Wait()
+}
+
+// sendHoldChanges applies sorted holds, which overlap part, one request at a time.
+func (w Writer) sendHoldChanges(ctx context.Context, part position.Interval, holds []hold.Hold, isRemoval bool) error {
+	for chunk := range slices.Chunk(holds, hold.MaxChangeCount) {
+		hull := chunk[0].Interval()
+		for _, h := range chunk[1:] {
+			hull.End = position.Max(hull.End, h.Interval().End)
+		}
+		newRequest := func(owned position.Interval) *pb.WriteRequest {
+			change := &pb.HoldChange{Start: owned.Start.Encode(), End: owned.End.Encode(), IsRemoval: isRemoval}
+			for _, h := range chunk {
+				if h.Interval().Overlaps(owned) {
+					change.Holds = hold.Append(change.Holds, h)
+				}
+			}
+			return &pb.WriteRequest{HoldChange: change, IsBulk: len(holds) > hold.MaxChangeCount}
+		}
+		if err := w.writeToEachOwner(ctx, hull.Intersect(part), newRequest, func(*pb.WriteRequest, *pb.WriteResponse) {}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) checkHoldsAreSupported(ctx context.Context) error {
+	return c.requireLevel2(ctx, "a legal hold", ErrHoldsUnsupported)
+}

@@ -1,0 +1,103 @@
+package hold
+
+import (
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// MaxChangeCount bounds the holds of one change. Each can rewrite one chunk, during which the writes of its partition wait.
+const MaxChangeCount = 256
+
+// MaxCaseCount bounds the holds of one key or prefix, which share a page of a listing.
+const MaxCaseCount = 256
+
+// DecodeChange returns the holds of change, or a non-retryable error.
+func DecodeChange(change *pb.HoldChange) ([]Hold, error) {
+	holds, err := Decode(change.Holds)
+	interval := change.Interval()
+	switch {
+	case err != nil:
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "invalid hold change: %v", err)
+	case len(holds) > MaxChangeCount:
+		return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "the change has %d holds; the limit is %d", len(holds), MaxChangeCount)
+	case interval.IsEmpty() || slices.ContainsFunc(holds, func(h Hold) bool { return !h.Interval().Overlaps(interval) }):
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the interval of the change is empty, or one of its holds is outside it")
+	}
+	return holds, nil
+}
+
+// NeedsAdmin reports whether request removes holds, unless it is from a copy that has the lock and removes only carried ones.
+func NeedsAdmin(request *pb.WriteRequest) bool {
+	if !request.HoldChange.GetIsRemoval() {
+		return false
+	}
+	holds, _ := Decode(request.HoldChange.Holds) // A malformed change has no effect.
+	return request.LockGeneration == 0 || slices.ContainsFunc(holds, func(h Hold) bool { return h.SourceID == 0 })
+}
+
+// Add returns t with holds, which are sorted and distinct. A hold that t has keeps its SourceID, unless the added one has none.
+// It returns a non-retryable error if a key or a prefix would exceed MaxCaseCount.
+func (t *Table) Add(holds []Hold) (*Table, error) {
+	next := t.merge(holds, func(stored *Hold, added Hold) *Hold {
+		if stored != nil && added.SourceID != 0 {
+			return stored
+		}
+		return &added
+	})
+	for _, h := range holds {
+		if next.countCases(h.Key) > MaxCaseCount {
+			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "the %v exceeds the limit of %d holds for one key or prefix", h, MaxCaseCount)
+		}
+	}
+	return next, nil
+}
+
+// Remove returns t without holds, which are sorted and distinct. One with a SourceID only removes a hold that has the same.
+func (t *Table) Remove(holds []Hold) *Table {
+	return t.merge(holds, func(stored *Hold, removed Hold) *Hold {
+		if stored != nil && removed.SourceID != 0 && removed.SourceID != stored.SourceID {
+			return stored
+		}
+		return nil
+	})
+}
+
+// resolveFunc returns the hold that results from change, or nil. stored is the equal hold of the table, or nil.
+type resolveFunc func(stored *Hold, change Hold) *Hold
+
+// merge rewrites only the chunks in which changes have an effect, and shares the others with t.
+func (t *Table) merge(changes []Hold, resolve resolveFunc) *Table {
+	rest := t.listChunks()
+	if len(rest) == 0 {
+		return newTable(buildChunks(mergeHolds(nil, changes, resolve)))
+	}
+	chunks := make([]*chunk, 0, len(rest)+len(changes))
+	for len(changes) > 0 {
+		// The last chunk takes the holds that follow every chunk.
+		index, _ := slices.BinarySearchFunc(rest[:len(rest)-1], changes[0], func(c *chunk, h Hold) int { return Compare(c.getLast(), h) })
+		target, count := rest[index], len(changes)
+		if index < len(rest)-1 {
+			count, _ = slices.BinarySearchFunc(changes, target.getLast(), func(h, last Hold) int { return 2*Compare(h, last) - 1 })
+		}
+		chunks = append(append(chunks, rest[:index]...), target.replaceHolds(mergeHolds(target.listHolds(), changes[:count], resolve))...)
+		rest, changes = rest[index+1:], changes[count:]
+	}
+	return newTable(append(chunks, rest...))
+}
+
+func mergeHolds(stored, changes []Hold, resolve resolveFunc) []Hold {
+	merged := make([]Hold, 0, len(stored)+len(changes))
+	for _, change := range changes {
+		index, isFound := slices.BinarySearchFunc(stored, change, Compare)
+		merged, stored = append(merged, stored[:index]...), stored[index:]
+		var equal *Hold
+		if isFound {
+			equal, stored = &stored[0], stored[1:]
+		}
+		if resolved := resolve(equal, change); resolved != nil {
+			merged = append(merged, *resolved)
+		}
+	}
+	return append(merged, stored...)
+}
