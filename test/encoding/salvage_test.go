@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/offline"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -83,5 +84,28 @@ func TestSalvageWithoutALoggedTableUsesBlockFilesOrReportsTheLoss(t *testing.T) 
 		records, problems := c.salvageWithout(node, "/data/v1/store/pebble", "/data/v1/store/blocks")
 		require.NotEqual(c, c.expected[key], records[key])
 		require.ErrorContains(c, problems, "values are lost")
+	})
+}
+
+func TestSalvageWithoutAStateRepeatsNoAddThatAFileHolds(t *testing.T) {
+	runCluster(t, testhook.Hooks{}, func(c *testCluster) {
+		addToCounter := func(key string) {
+			_, err := c.Store.Batch(c.Context(), []kvclient.Mutation{{Key: []byte(key), Add: new(int64(7))}})
+			require.NoError(c, err)
+		}
+		addToCounter("photo count in a file")
+		c.startEncoding()
+		for range 5 {
+			c.putRecords(keyCount)
+			time.Sleep(5 * time.Second)
+		}
+		addToCounter("photo count in the log")
+		addToCounter("photo count in the log")
+		time.Sleep(time.Second)
+		node := c.Nodes[2]
+		require.NoError(c, node.Stop())
+		records, _ := c.salvageWithout(node, "/data/v1/store/pebble")
+		require.Equal(c, "7", records["photo count in a file"])
+		require.Equal(c, "14", records["photo count in the log"])
 	})
 }

@@ -122,7 +122,8 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 		Applied:   &pb.AppliedState{NextVersion: r.getNextUnknownVersion()},
 	})
 	r.Owned.Add(position.All())
-	r.reportProblem(fmt.Errorf("the state that precedes the log of partition %d is unreadable, so its writes with a condition on the version are skipped", partitionID))
+	r.reportProblem(fmt.Errorf("the state that precedes the log of partition %d is unreadable, so its writes with a condition on the version, "+
+		"and its adds to stored records, are skipped", partitionID))
 	applier := statemachine.NewApplier(r.Engine, state)
 	firstLoggedIndex := len(r.logged)
 	defer func() { linkTerms(r.logged[firstLoggedIndex:]) }()

@@ -40,7 +40,8 @@ func findSupersededIntervals(log *raftlog.SalvagedGroup, bounds position.Interva
 }
 
 // removeSupersededWrites removes from request the writes in superseded whose key has a record of the store.
-// The other keys keep their logged writes, since the damage may have taken their records.
+// The other keys keep their logged writes, since the damage may have taken their records. It treats
+// every add as superseded, because the record may already include it.
 func removeSupersededWrites(engine *storage.Engine, request *pb.WriteRequest, superseded *position.Set) (err error) {
 	if run := request.Run; run != nil && superseded.Overlaps(run.Interval()) {
 		request.Run = nil
@@ -48,7 +49,7 @@ func removeSupersededWrites(engine *storage.Engine, request *pb.WriteRequest, su
 	}
 	request.Mutations = slices.DeleteFunc(request.Mutations, func(mutation *pb.Mutation) bool {
 		at := position.OfKey(mutation.Key)
-		if !superseded.Contains(at) {
+		if !superseded.Contains(at) && mutation.Add == nil {
 			return false
 		}
 		_, version, getErr := engine.Get(storage.KeyspaceData, at.Hash(), mutation.Key)
