@@ -32,13 +32,19 @@ Such a leader appends new entries at indexes that its term has used. Two cluster
 | It reached one follower before it suspected the other, and committed in its old term for any length of time | A follower that has reconnected counts only after a response from another, whose connection is older. Without one, the term ends after 0.5 s | That follower is unused for up to a tick |
 | The others had elected a successor, as after any real restore of one machine. Raft matched the resumed leader's new entry with the lost one, and applied it. This was not known | A former leader makes its successor send its uncommitted entries again, and replaces those that differ | One round trip for a former leader with such entries |
 
-What remains are the entries before it notices, if it restarts or wins the next election. If it has lost more than those, the fork is detected by terms. These designs would close more, and are from reading alone:
+That left the entries before it notices, if it restarted or won the next election. The replicas then differed silently, after a restart even with no other node down.
 
-| Option | Why not |
+| Option | Result |
 | --- | --- |
-| Each entry states a hash of the previous one | Complete, but every replica hashes every entry, a new leader must apply its log before it proposes, and a recovery must tell two histories with one branch ID apart |
-| Drop the uncommitted entries when the connections break, and send none on a new connection | It still misses the restart, and makes clients repeat their writes after each network fault |
-| Peers echo a counter, and refuse a process that has forgotten it | Nodes that are all resumed from images of different times would refuse each other. A peer that restarts forgets the counter |
+| Each entry states a hash of the previous one | Complete, but every replica hashes every entry, a new leader must apply its log before it proposes, and a recovery must tell two histories with one branch ID apart. Not built |
+| Drop the uncommitted entries when the connections break, and send none on a new connection | It still misses the restart, and makes clients repeat their writes after each network fault. Not built |
+| Peers echo a counter, and refuse a process that has forgotten it | Nodes that are all resumed from images of different times would refuse each other. A peer that restarts forgets the counter. Not built |
+| **Each append states the checksum of its previous entry** | Chosen, in place of the former leader's comparison. The log's index already has that checksum in memory, so it costs four bytes in an append and no read. Release 0.3.0 ignores the field |
+
+Checking only the first append of a term is not enough. A follower would put a resumed leader's second entry on top of the lost first one, and then pass every later check.
+A mismatch within the sender's own term drops the append instead of stopping the partition, because the follower may yet win the election with the acknowledged entry.
+
+Two gaps remain. The log does not store the checksum of its last discarded entry, so a follower that has restarted cannot compare that one. And a scan's head has only a branch and a version, which both histories share.
 
 ## Stopping
 

@@ -15,6 +15,8 @@ type Log interface {
 	FirstIndex() (uint64, error)
 	LastIndex() (uint64, error)
 	Term(index uint64) (uint64, error)
+	GetChecksum(index, term uint64) (checksum uint32, isKnown bool)
+	HasDifferentData(entry *raftpb.Entry) bool
 	HardState() *raftpb.HardState
 	// IsCached reports whether the entries from index on are in memory.
 	IsCached(index uint64) bool

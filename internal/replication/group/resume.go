@@ -1,36 +1,24 @@
 package group
 
 import (
-	"bytes"
-	"math"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
-// A leader that resumes from a memory image without a jump of its clock appends new entries at indexes that its term has
-// already used, and Raft takes them for the earlier ones. A resume breaks every connection, which gives two defences:
-//
-//   - The leader counts no response on a new connection until an older one has carried a response too.
-//   - A former leader compares its uncommitted entries with those of its successor by their bytes.
+// A leader that resumes from a memory image without a jump of its clock would continue its term. A resume breaks
+// every connection, so a leader counts no response on a new connection until an older one has carried a response too.
 
 // confirmationTicks bounds the wait for an older connection, during which the group may have no quorum.
 const confirmationTicks = 5
 
-// resumeGuard belongs to the last term that this process has led.
+// resumeGuard belongs to the term that this process leads.
 type resumeGuard struct {
 	// returned holds the followers that have reconnected, until another follower responds.
 	returned []returnedFollower
 	// deadlineTick is when the term ends if returned is not empty.
 	deadlineTick uint64
-	// term is 0 once a later leader has confirmed or replaced the entries of that term.
-	term uint64
-	// comparedIndex is an index up to which the entries are not this process's, or equal those of a later leader.
-	comparedIndex uint64
 }
 
 type returnedFollower struct {
@@ -41,14 +29,6 @@ type returnedFollower struct {
 
 func (r *resumeGuard) findReturned(replicaID uint64) int {
 	return slices.IndexFunc(r.returned, func(follower returnedFollower) bool { return follower.replicaID == replicaID })
-}
-
-// resetResumeGuard follows each change of the term or the leader.
-func (g *Group) resetResumeGuard() {
-	g.resume.returned = nil
-	if g.IsLeader() {
-		g.resume.term, g.resume.comparedIndex = g.term, g.log.getLastIndex()
-	}
 }
 
 // hasUnbrokenQuorum reports whether a quorum is alive without the followers that have just returned.
@@ -100,55 +80,4 @@ func (g *Group) tickResumeGuard() {
 	default:
 		g.heartbeat.isRequested, g.heartbeat.hasActivity = true, true
 	}
-}
-
-// compareOwnEntries takes an append before Raft does, and reports whether Raft may have it. It rejects one that
-// starts among this process's uncommitted entries, so that the leader sends those, and replaces any that differ.
-func (g *Group) compareOwnEntries(message *raftpb.Message) bool {
-	guard := &g.resume
-	if guard.term == 0 || message.GetTerm() <= guard.term || message.GetTerm() < g.raft.BasicStatus().GetTerm() {
-		return true
-	}
-	guard.comparedIndex = max(guard.comparedIndex, g.commitIndex)
-	switch last := g.log.getLastEntryID(); {
-	case last.Term != guard.term || last.Index <= guard.comparedIndex:
-		guard.term = 0
-		return true
-	case message.GetIndex() > guard.comparedIndex:
-		hintTerm, _ := g.log.Term(guard.comparedIndex) // The log has the term of the commit index.
-		g.sendRaftMessage(&raftpb.Message{
-			Type: raftpb.MsgAppResp.Enum(), From: new(g.replicaID), To: new(message.GetFrom()), Term: new(message.GetTerm()),
-			Index: new(message.GetIndex()), Reject: new(true), RejectHint: new(guard.comparedIndex), LogTerm: &hintTerm,
-		})
-		return false
-	case message.GetIndex() < g.raft.BasicStatus().GetCommit() || !g.log.hasEntry(fence.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}):
-		return true // Raft appends nothing.
-	}
-	for _, entry := range message.Entries {
-		switch {
-		case !g.log.hasEntry(getEntryID(entry)): // Raft replaces the rest.
-		case entry.GetIndex() <= guard.comparedIndex:
-			continue
-		case g.hasEqualEntry(entry):
-			guard.comparedIndex = entry.GetIndex()
-			continue
-		default:
-			// No commit has counted these entries, and no other leader knows of them.
-			g.log.Append(nil, []*raftpb.Entry{entry})
-			g.RequireSync()
-			g.restartRaft()
-		}
-		guard.term = 0
-		break
-	}
-	return true
-}
-
-// hasEqualEntry is false if the log's entry is not in memory.
-func (g *Group) hasEqualEntry(entry *raftpb.Entry) bool {
-	if !g.log.IsCached(entry.GetIndex()) {
-		return false
-	}
-	own, err := g.log.Log.Entries(entry.GetIndex(), entry.GetIndex()+1, math.MaxUint64)
-	return err == nil && own[0].GetType() == entry.GetType() && bytes.Equal(own[0].Data, entry.Data)
 }

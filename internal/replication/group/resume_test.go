@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -97,11 +99,57 @@ func TestForkIsDetectedIfTheResumedLeaderHasAppendedAsManyEntriesAsItLost(t *tes
 	c := returnToOneFollower(t, 1)
 	c.runLines("write node=1 keys=(resumed)", "tick count=20")
 	c.getNode(2).isCrashed = false
+	require.Contains(t, c.runLine("tick count=20"), "n2 "+string(group.ForkDetected))
+}
+
+func TestForkIsDetectedIfTheReturningNodeHasDiscardedItsLastEntry(t *testing.T) {
+	c := returnToOneFollower(t, 1)
+	c.runLines("write node=1 keys=(resumed)", "tick count=20")
+	returning := c.getNode(2)
+	returning.isCrashed = false
+	log := returning.findReplica(firstPartitionID).log
+	lastIndex, _ := log.LastIndex()
+	lastTerm, _ := log.Term(lastIndex)
+	log.Reset(lastIndex, lastTerm, nil)
+	returning.restartReplica()
 	var violation error
 	if !strings.Contains(c.runLine("tick count=20"), string(group.ForkDetected)) {
-		violation = c.findDifferentEntry(1, 2)
+		violation = errors.New("node 2 continues with a write that the others lack")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+// restartReplica replaces the group of the first partition by one that has only its log and its applied state.
+func (n *testNode) restartReplica() {
+	r := n.findReplica(firstPartitionID)
+	committed, isCommitted, err := r.applier.TryCommit()
+	require.NoError(n.cluster.t, err)
+	require.True(n.cluster.t, isCommitted)
+	n.stopReplica(r)
+	n.startReplica(statemachine.Import(committed.State().Export()), nil)
+}
+
+func TestResumedLeaderTakesTheEntriesOfItsSuccessorAfterARestart(t *testing.T) {
+	for _, resumedCount := range []int{1, 2, 3} {
+		c := resumeLeader(t, "write node=1 keys=(a)", "write node=1 keys=(b)", "crash node=1", "suspect nodes=(2,3) peer=1", "tick count=10")
+		for index := range resumedCount {
+			c.writeWithoutConnections(fmt.Sprintf("resumed%d", index))
+		}
+		c.getNode(1).restartReplica()
+		require.NotContains(t, c.runLines("trust nodes=(2,3) peer=1", "tick count=10"), group.ForkDetected)
+		require.NoError(t, c.findDifferentEntry(1, 2))
+		require.Equal(t, c.getNode(2).findReplica(firstPartitionID).AppliedIndex(), c.getNode(1).findReplica(firstPartitionID).AppliedIndex())
+	}
+}
+
+// A later entry on top of the lost one would make the two logs pass every later comparison.
+func TestFollowerAddsNoEntryOfAResumedLeaderToTheLostOnes(t *testing.T) {
+	c := resumeLeader(t, "write node=1 keys=(lost)", "tick count=2")
+	follower := c.getNode(2).findReplica(firstPartitionID)
+	lastIndex, _ := follower.log.LastIndex()
+	c.runLines("write node=1 keys=(resumed0)", "write node=1 keys=(resumed1)")
+	currentIndex, _ := follower.log.LastIndex()
+	require.Equal(t, lastIndex, currentIndex)
 }
 
 func TestLeaderKeepsItsTermIfOneFollowerReconnects(t *testing.T) {

@@ -61,6 +61,9 @@ func (g *Group) addRaftMessage(recipient *remoteReplica, message *raftpb.Message
 	if message.GetCommit() > g.replicator.syncedIndex {
 		message.Commit = new(g.replicator.syncedIndex)
 	}
+	if message.GetType() == raftpb.MsgApp {
+		g.addPreviousChecksum(message)
+	}
 	g.fence.markMissingEvidence(message, g.unsynced.finishedID)
 	addressed := envelope.Envelope{PartitionID: g.partitionID, FromReplicaID: g.replicaID, ToReplicaID: recipient.replicaID, Raft: message}
 	g.effects.Messages = append(g.effects.Messages, Message{addressed, recipient.nodeID, flush})

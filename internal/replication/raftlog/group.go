@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -19,6 +20,9 @@ type Group struct {
 	state hardState
 	// baseIndex and baseTerm describe the entry before the first.
 	baseIndex, baseTerm uint64
+	// baseChecksum is not stored, so it is valid only if hasBaseChecksum.
+	baseChecksum    uint32
+	hasBaseChecksum bool
 	// baseSequence is the log file with the newest record of the base, or 0 if none is stored.
 	baseSequence uint64
 	// locations[i] finds entry baseIndex+1+i. Addresses increase with i.
@@ -53,6 +57,24 @@ func (g *Group) Term(index uint64) (uint64, error) {
 		return g.baseTerm, nil
 	}
 	return g.locations[index-g.baseIndex-1].term, nil
+}
+
+// GetChecksum returns the checksum of the entry at index, without I/O. isKnown is false if the log lacks that
+// entry, or it has another term. The entry before the first has none after a Reset or a restart.
+func (g *Group) GetChecksum(index, term uint64) (checksum uint32, isKnown bool) {
+	switch ownTerm, err := g.Term(index); {
+	case err != nil || ownTerm != term:
+		return 0, false
+	case index == g.baseIndex:
+		return g.baseChecksum, g.hasBaseChecksum
+	}
+	return g.locations[index-g.baseIndex-1].checksum, true
+}
+
+// HasDifferentData reports whether the log is known to have an entry with the index and the term of entry, and another type or data.
+func (g *Group) HasDifferentData(entry *raftpb.Entry) bool {
+	checksum, isKnown := g.GetChecksum(entry.GetIndex(), entry.GetTerm())
+	return isKnown && checksum != crc32.Update(computeChecksum([]byte{byte(entry.GetType())}), checksumTable, entry.Data)
 }
 
 // Entries returns the entries in [low, high) that fit in about maxSize bytes, and at least one.
@@ -138,7 +160,7 @@ func (g *Group) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
 func (g *Group) Reset(index, term uint64, state *raftpb.HardState) {
 	g.setHardState(state)
 	g.baseIndex, g.baseTerm, g.durableAppliedIndex = index, term, index
-	g.locations, g.cached, g.archivedCount = nil, nil, 0
+	g.locations, g.cached, g.archivedCount, g.hasBaseChecksum = nil, nil, 0, false
 	g.writeBase(kindReset, nil)
 }
 
@@ -177,7 +199,7 @@ func (g *Group) discardFirst(count int) {
 		return
 	}
 	g.baseIndex, g.archivedCount = g.baseIndex+uint64(count), g.archivedCount-count
-	g.baseTerm = g.locations[count-1].term
+	g.baseTerm, g.baseChecksum, g.hasBaseChecksum = g.locations[count-1].term, g.locations[count-1].checksum, true
 	g.locations = g.locations[count:]
 	if len(g.locations) == 0 {
 		g.locations = nil // Frees the array of an idle group.

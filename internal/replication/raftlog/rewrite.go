@@ -42,7 +42,7 @@ func (l *Log) collectRewrites(address int64, reads []*Read) (rewrites map[*Group
 func (g *Group) collectUnapplied(loaded []*raftpb.Entry) (entries []*raftpb.Entry, isComplete bool) {
 	nextIndex := g.getFirstUnappliedIndex()
 	for _, entry := range loaded {
-		if term, err := g.Term(nextIndex); err == nil && entry.GetIndex() == nextIndex && entry.GetTerm() == term {
+		if term, err := g.Term(nextIndex); err == nil && entry.GetIndex() == nextIndex && entry.GetTerm() == term && !g.HasDifferentData(entry) {
 			entries = append(entries, entry)
 			nextIndex++
 		}

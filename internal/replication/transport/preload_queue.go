@@ -124,7 +124,7 @@ func (q *preloadQueue) omitPreloaded(e Envelope) (shortened Envelope, insertions
 		}
 		m := e.Raft
 		e.Raft = &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index,
-			Commit: m.Commit, Context: m.Context, Entries: slices.Clone(m.Entries)}
+			Commit: m.Commit, RejectHint: m.RejectHint, Context: m.Context, Entries: slices.Clone(m.Entries)}
 		e.Raft.Entries[entryIndex] = &raftpb.Entry{Type: entry.Type, Term: entry.Term, Index: entry.Index,
 			Data: slices.Concat(entry.Data[:offset], entry.Data[offset+p.sentSize:])}
 		insertions = append(insertions, insertion{preloadID: p.id, size: uint64(p.sentSize), entryIndex: uint64(entryIndex), offset: uint64(offset)})
