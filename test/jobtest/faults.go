@@ -33,12 +33,19 @@ type FaultInjector struct {
 	Counts  struct{ Writes, Splits, Moves, kills atomic.Int64 }
 }
 
-// StartFaults needs a cluster of four nodes. If hasWrites is set, it also writes and deletes keys.
+// StartFaults needs a cluster of four nodes. If hasWrites is set, it also writes and deletes keys. Its splits can divide any tag.
 func StartFaults(t *testing.T, cluster *TestCluster, hasWrites bool) *FaultInjector {
+	operator := admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: Timeout})
+	defer operator.Close()
+	(&testcluster.Cluster{Cluster: cluster.Cluster, Admin: operator}).AllowDividedTags(t)
+	return StartFaultsWithWholeTags(t, cluster, hasWrites)
+}
+
+// StartFaultsWithWholeTags is StartFaults that keeps the setting max-atomic-tag-size.
+func StartFaultsWithWholeTags(t *testing.T, cluster *TestCluster, hasWrites bool) *FaultInjector {
 	ctx, cancel := context.WithCancel(t.Context())
 	f := &FaultInjector{cluster: cluster, cancel: cancel, admin: admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: 10 * time.Second})}
 	t.Cleanup(f.Stop)
-	(&testcluster.Cluster{Cluster: cluster.Cluster, Admin: f.admin}).AllowDividedTags(t)
 	repeat := func(interval time.Duration, step func(context.Context)) {
 		f.tasks.Go(func() {
 			for ; ctx.Err() == nil; _ = wakeup.Sleep(ctx, interval) {
