@@ -83,8 +83,8 @@ type DeleteResult struct {
 }
 
 // DeletePrefix deletes the keys that start with prefix, which must contain a whole {tag}. It is not atomic:
-// a key that is written meanwhile may remain. After an error, the result counts the keys that are known to
-// be deleted, and another call continues.
+// a key that is written meanwhile may remain. It skips held keys, and then ends with ErrHeld.
+// After any error, the result counts the keys that are known to be deleted, and another call continues.
 func (c *Client) DeletePrefix(ctx context.Context, prefix []byte) (DeleteResult, error) {
 	result, err := c.inner.DeletePrefix(ctx, prefix, math.MaxInt)
 	return DeleteResult(result), err

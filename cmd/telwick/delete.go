@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,11 +88,11 @@ func (d prefixDeletion) run(ctx context.Context, store *kvclient.Client, stdout 
 		return fmt.Errorf("stopped at --max-deletes after %d keys, because others are adding keys under %.80q", result.DeletedCount, d.prefix)
 	case errors.Is(err, kvclient.ErrOutcomeUnknown):
 		return fmt.Errorf("stopped after at least %d keys; the same command continues: %w", result.DeletedCount, err)
-	case err != nil:
+	case err != nil && !kvclient.IsHeld(err):
 		return err
 	}
-	_, err = fmt.Fprintln(stdout, result.DeletedCount)
-	return err
+	_, printErr := fmt.Fprintln(stdout, result.DeletedCount)
+	return cmp.Or(printErr, err)
 }
 
 func (d prefixDeletion) countKeys(ctx context.Context, store *kvclient.Client) (count int, err error) {

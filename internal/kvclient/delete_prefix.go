@@ -36,7 +36,8 @@ func newDeletionScanOptions(prefix []byte) ScanOptions {
 }
 
 // DeletePrefix deletes the keys under prefix, up to maxCount with the held ones. They are ordinary deletes, so
-// holds, locks, change scans and cuts all see them. After an error, the result counts the keys that are known to be deleted.
+// holds, locks, change scans and cuts all see them. If it has skipped held keys, it ends with ErrHeld.
+// After an error, the result counts the keys that are known to be deleted.
 func (c *Client) DeletePrefix(ctx context.Context, prefix []byte, maxCount int) (total DeleteResult, err error) {
 	if err := ValidateDeletionPrefix(prefix); err != nil {
 		return total, err
@@ -55,10 +56,14 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix []byte, maxCount int) 
 			return total, err
 		}
 	}
+	if total.HeldCount > 0 {
+		return total, wrapf(ErrHeld, "%d keys under %.80q remain, and %d were deleted", total.HeldCount, prefix, total.DeletedCount)
+	}
 	return total, nil
 }
 
 // DeletePrefixPage is one step of DeletePrefix: it deletes the keys of the page that starts at from, and returns its end.
+// Held keys are no error.
 func (c *Client) DeletePrefixPage(ctx context.Context, prefix []byte, from position.Position) (result DeleteResult, next position.Position, err error) {
 	if err := ValidateDeletionPrefix(prefix); err != nil {
 		return result, from, err
@@ -81,7 +86,7 @@ func (c *Client) deleteRecords(ctx context.Context, page *Page, total *DeleteRes
 		mutations[i] = Mutation{Key: record.Key, Delete: true}
 	}
 	result, err := c.Batch(ctx, mutations)
-	if err != nil {
+	if err != nil && !IsHeld(err) {
 		return err
 	}
 	total.DeletedCount += len(mutations) - len(result.Failures)

@@ -93,3 +93,29 @@ func TestDeletePrefixRefusalsDeleteNothing(t *testing.T) {
 	c.requireKeyCount(t, prefix, 20)
 	require.Equal(t, "20\n", c.run(t, "delete", "--prefix", prefix, "--max-deletes", "20").requireSuccess(t))
 }
+
+func TestDeletePrefixSkipsHeldKeys(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.loadRecords(t, "{u}/held/", 3, 1)
+	c.run(t, "hold", "add", "--case", "17", "--prefix", "{u}/held/").requireSuccess(t)
+	loadUnheldKeys := func() {
+		c.requireKeyCount(t, "{u}/", 3)
+		c.loadRecords(t, "{u}/a", 10, 1)
+		c.loadRecords(t, "{u}/z", 10, 1)
+	}
+	loadUnheldKeys()
+	result := c.run(t, "delete", "--prefix", "{u}/")
+	require.Equal(t, 1, result.exitCode)
+	require.Equal(t, "20\n", result.stdout)
+	require.Contains(t, result.stderr, `3 keys under "{u}/" remain`)
+
+	loadUnheldKeys()
+	counts, err := c.newClient(t).DeletePrefix(t.Context(), []byte("{u}/"))
+	require.ErrorIs(t, err, client.ErrHeld)
+	require.Equal(t, client.DeleteResult{DeletedCount: 20, HeldCount: 3}, counts)
+
+	loadUnheldKeys()
+	require.Regexp(t, `"deleted_count":20,"held_count":3,.*"done":true`, c.send(t, http.MethodDelete, "/v1/prefix?prefix=%7Bu%7D/", "").requireOK(t))
+	c.requireKeyCount(t, "{u}/", 3)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
@@ -74,7 +75,7 @@ func TestGetTakesSlotsForTheLargeValuesThatItCanPin(t *testing.T) {
 		getKey := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			_, err := (&Reader{service: leader.service}).readKeys(ctx, nil)
+			_, err := (&Reader{service: leader.service}).readKeys(ctx, &pb.GetRequest{})
 			return err
 		}
 		otherSlotCount := leader.config.MaxConcurrentGets - 1

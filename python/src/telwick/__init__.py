@@ -15,7 +15,7 @@ from ._errors import (
     UnavailableError,
     WrongClusterError,
 )
-from ._page import Page, Record
+from ._page import Listing, Page, Record
 from ._tls import load_tls
 
 __all__ = [
@@ -27,6 +27,7 @@ __all__ = [
     "CutLostError",
     "Error",
     "InvalidPageError",
+    "Listing",
     "Mutation",
     "NotAtomicError",
     "OutcomeUnknownError",

@@ -1,6 +1,7 @@
 import json
 import ssl
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterable, Sequence
+from dataclasses import replace
 from urllib.parse import quote
 
 from ._batch import BatchResult, Mutations, send_batch
@@ -9,7 +10,8 @@ from ._cut import Cut, build_create_request, build_delete_request, build_renew_r
 from ._encoding import encode_key, encode_text, encode_value
 from ._errors import Error, OutcomeUnknownError
 from ._http import Request
-from ._page import Page, PageRequest, Record
+from ._keys import delete_prefix, fetch_records
+from ._page import Listing, Page, PageRequest, Record
 from ._position import find_tag
 from ._scanner import Scanner
 from ._transport import Transport
@@ -67,6 +69,10 @@ class Client:
             raise Error(f"the response has the ETag {response.etag!r}: expected a version")
         return Record(encode_text(key), response.body, int(version))
 
+    def get_many(self, keys: Iterable[bytes | str]) -> list[Record | None]:
+        """Return the record of each of up to 1,000 keys, or None if it is absent. Keys of one {tag} are read at one moment."""
+        return fetch_records(self._transport, keys)
+
     def put(self, key: bytes | str, value: bytes | str, *, if_version: int | None = None, if_absent: bool = False) -> int:
         """Store value, and return its version. Raise ConditionFailedError if a condition does not hold."""
         request = Request("PUT", _format_key_target(key), encode_value(value), _format_condition(if_version, if_absent))
@@ -79,6 +85,13 @@ class Client:
     def delete(self, key: bytes | str, *, if_version: int | None = None) -> None:
         """Delete key, which may be absent. Raise ConditionFailedError if its version is not if_version."""
         self._transport.send_with_retries(Request("DELETE", _format_key_target(key), headers=_format_condition(if_version)))
+
+    def delete_prefix(self, prefix: bytes | str) -> int:
+        """Delete the keys under prefix, which must contain a whole {tag}, and return their count. It is not atomic.
+
+        It skips held keys, and then raises an Error with the code "held". After OutcomeUnknownError, call it again.
+        """
+        return delete_prefix(self._transport, encode_key(prefix))
 
     def write_batch(self, mutations: Mutations) -> BatchResult:
         """Apply up to 10,000 mutations and 16 MiB, not atomically. Each is a Mutation, or a key and a value; None deletes.
@@ -112,11 +125,29 @@ class Client:
         return parse_cuts(self._transport.send_with_retries(Request("GET", "/v1/cuts")).body)
 
     def scan(
-        self, prefix: bytes | str = b"", *, keys_only: bool = False, cut: Cut | str | None = None
+        self, prefix: bytes | str = b"", *, keys_only: bool = False, cut: Cut | str | None = None, start_key: bytes | str = b""
     ) -> Generator[Record, None, None]:
-        """Yield the records whose keys start with prefix: in key order if it has a whole {tag}, otherwise unordered."""
-        for page in self.scan_pages(self.start_scan(prefix, segment_count=_DEFAULT_WORKER_COUNT, cut=cut), keys_only=keys_only):
+        """Yield the records whose keys start with prefix: in key order if it has a whole {tag}, otherwise unordered.
+
+        start_key omits the records before its position. It is a whole key, which may be absent.
+        """
+        checkpoint = self.start_scan(prefix, segment_count=_DEFAULT_WORKER_COUNT, cut=cut)
+        requests = [replace(request, start_key=encode_key(start_key)) for request in _build_requests(checkpoint, None, keys_only)]
+        for page in self._scanner.read_pages(requests, _DEFAULT_WORKER_COUNT):
             yield from page.records
+
+    def list_records(
+        self, prefix: bytes | str, limit: int, *, start_key: bytes | str = b"", token: str | None = None, keys_only: bool = False
+    ) -> Listing:
+        """Return up to limit records under prefix, from start_key or from the next_token of an earlier listing.
+
+        It is for pages that users see: unlike a scan, it does not check for lost writes.
+        """
+        if limit < 1:
+            raise ValueError(f"limit is {limit}: expected at least 1")
+        cluster_id = self._transport.get_cluster_id(self._transport.start_call())
+        request = PageRequest(cluster_id, encode_key(prefix), 0, 1, token or "", limit, keys_only, None, "", ())
+        return self._scanner.read_listing(replace(request, start_key=encode_key(start_key)), limit)
 
     def start_scan(
         self, prefix: bytes | str = b"", *, segment_count: int = _DEFAULT_SEGMENT_COUNT, cut: Cut | str | None = None
@@ -150,23 +181,27 @@ class Client:
         """
         if worker_count < 1:
             raise ValueError(f"worker_count is {worker_count}: expected at least 1")
-        requests = [
-            PageRequest(
-                checkpoint.cluster_id,
-                checkpoint.prefix,
-                index,
-                checkpoint.segment_count,
-                segment.tokens[index],
-                limit,
-                keys_only,
-                checkpoint.recoveries,
-                segment.histories[index],
-                segment.range_histories + segment.late_histories.get(index, ()),
-                checkpoint.cut_id,
-            )
-            for index, segment in checkpoint.split_segments().items()
-        ]
-        return self._scanner.read_pages(requests, worker_count)
+        return self._scanner.read_pages(_build_requests(checkpoint, limit, keys_only), worker_count)
+
+
+def _build_requests(checkpoint: Checkpoint, limit: int | None, keys_only: bool) -> list[PageRequest]:
+    """Return the request for the next page of each unfinished segment."""
+    return [
+        PageRequest(
+            checkpoint.cluster_id,
+            checkpoint.prefix,
+            index,
+            checkpoint.segment_count,
+            segment.tokens[index],
+            limit,
+            keys_only,
+            checkpoint.recoveries,
+            segment.histories[index],
+            segment.range_histories + segment.late_histories.get(index, ()),
+            checkpoint.cut_id,
+        )
+        for index, segment in checkpoint.split_segments().items()
+    ]
 
 
 def _format_key_target(key: bytes | str) -> str:

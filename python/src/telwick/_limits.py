@@ -6,6 +6,7 @@ MAX_KEY_SIZE = 4 << 10
 MAX_VALUE_SIZE = 1 << 20
 MAX_BATCH_SIZE = 16 << 20
 MAX_BATCH_MUTATION_COUNT = 10_000
+MAX_GET_MANY_KEY_COUNT = 1000
 
 
 def check_limit(quantity: str, actual: int, limit: int) -> None:

@@ -21,6 +21,13 @@ class Record(NamedTuple):
     version: int
 
 
+class Listing(NamedTuple):
+    """Consecutive records. next_token continues after them, and is None at the end of the range."""
+
+    records: list[Record]
+    next_token: str | None
+
+
 class Recovery(NamedTuple):
     """An interval, between two tokens, that may have lost writes. Each recovery of it raises epoch."""
 
@@ -80,11 +87,12 @@ class PageRequest:
     token: str
     limit: int | None
     keys_only: bool
-    known_recoveries: tuple[Recovery, ...]
+    known_recoveries: tuple[Recovery, ...] | None  # None accepts any.
     history: str
     range_histories: tuple[RangeHistory, ...]
     cut_id: str = ""
     owner_address: str = ""
+    start_key: bytes = b""
 
     def continue_after(self, page: Page) -> "PageRequest":
         return replace(self, token=page.next_token, history=page.history, owner_address=page.next_address)
@@ -100,6 +108,7 @@ class PageRequest:
             "limit": "" if self.limit is None else self.limit,
             "keys_only": "true" if self.keys_only else "",
             **({"cut": self.cut_id} if self.cut_id else {}),
+            **({"start_key": self.start_key} if self.start_key else {}),
         }
         return "/v1/scan?" + urlencode(parameters)
 
@@ -124,6 +133,8 @@ class PageRequest:
         return page
 
     def _check_recoveries(self, recoveries: Iterable[Recovery]) -> None:
+        if self.known_recoveries is None:
+            return
         for recovery in recoveries:
             if not any(known.includes(recovery) for known in self.known_recoveries):
                 raise RecoveredError(
@@ -142,5 +153,7 @@ class PageRequest:
         positions = [*(locate_key(record.key) for record in page.records), end]
         if positions[0] < start or not all(map(operator.lt, positions, positions[1:])):
             raise ValueError("the records are out of order, or outside the interval from token to next_token")
+        if self.start_key and page.records and positions[0] < locate_key(self.start_key):
+            raise ValueError("a record precedes start_key")
         if self.prefix and not all(record.key.startswith(self.prefix) for record in page.records):
             raise ValueError("a key lacks the prefix")

@@ -4,12 +4,13 @@ import time
 from collections import deque
 from collections.abc import Generator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import replace
 from functools import partial
 from urllib.parse import urlencode
 
 from ._errors import ConditionFailedError, CutLostError, Error, RecoveredError, UnavailableError
 from ._http import Request
-from ._page import HISTORY_HEADER, Page, PageRequest, RangeHistory, Recovery, parse_history_list
+from ._page import HISTORY_HEADER, Listing, Page, PageRequest, RangeHistory, Record, Recovery, parse_history_list
 from ._socket import TimeLimit
 from ._threads import start_thread
 from ._transport import Transport
@@ -57,6 +58,16 @@ class Scanner:
             start_reads()
             yield page
             limit = self._transport.start_call()  # The caller's time does not count.
+
+    def read_listing(self, request: PageRequest, record_count: int) -> Listing:
+        """Read pages from request until they have record_count records, or the range ends."""
+        records: list[Record] = []
+        while True:
+            page = self._read_page(replace(request, limit=record_count - len(records)), self._transport.start_call(), False)
+            records += page.records
+            if page.is_segment_end or len(records) >= record_count:
+                return Listing(records, None if page.is_segment_end else page.next_token)
+            request = request.continue_after(page)
 
     def _read_verified_page(self, request: PageRequest, limit: TimeLimit, can_defer: bool) -> Page:
         """Return the last page of a segment only if no partition of the segment has lost a write that preceded the scan."""

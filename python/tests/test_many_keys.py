@@ -1,0 +1,67 @@
+from pathlib import Path
+
+import pytest
+
+import telwick
+from local_cluster import Cluster, make_records, run_command
+
+
+def test_get_many_keeps_the_order_and_marks_absent_keys(client: telwick.Client) -> None:
+    records = {**make_records(b"key", 300), **make_records(b"{tag}", 300), b"\xff\x00empty": b""}
+    client.write_batch(records)
+    keys = [b"absent", *records, b"{tag}absent", b"\xff\x00empty"]
+    actual = client.get_many(iter(keys))
+    assert [record and record.value for record in actual] == [records.get(key) for key in keys]
+    assert actual[1] == client.get(keys[1])
+    assert client.get_many([]) == []
+    with pytest.raises(telwick.Error, match="the limit is 1000"):
+        client.get_many(["key"] * 1001)
+    with pytest.raises(TypeError):
+        client.get_many("key")
+
+
+def test_scan_starts_at_a_key(client: telwick.Client) -> None:
+    client.write_batch({**make_records(b"key", 200), **make_records(b"{tag}", 50)})
+    for prefix in (b"key", b"{tag}"):
+        keys = [record.key for record in client.list_records(prefix, 1000).records]
+        assert sorted(record.key for record in client.scan(prefix, start_key=keys[30])) == sorted(keys[30:])
+    assert list(client.scan("{tag}key", start_key="{tag}z")) == []
+    with pytest.raises(telwick.Error, match="lacks the tag"):
+        list(client.scan("{tag}", start_key="7"))
+
+
+@pytest.mark.parametrize("prefix", [b"{tag}/", b"key/"])
+def test_listings_continue_from_their_tokens(client: telwick.Client, prefix: bytes) -> None:
+    client.write_batch(make_records(prefix, 50))
+    everything = client.list_records(prefix, 100)
+    assert (len(everything.records), everything.next_token) == (50, None)
+    first = client.list_records(prefix, 20, start_key=everything.records[5].key)
+    second = client.list_records(prefix, 20, token=first.next_token)
+    last = client.list_records(prefix, 20, token=second.next_token)
+    assert [first.records, second.records, last] == [
+        everything.records[5:25],
+        everything.records[25:45],
+        (everything.records[45:], None),
+    ]
+
+
+def test_delete_prefix_deletes_every_page(client: telwick.Client) -> None:
+    client.write_batch(make_records(b"{u7}/a", 10_000))
+    client.write_batch({**make_records(b"{u7}/\xff +", 5), b"{u7}": b"", b"{u70}/a": b""})
+    with pytest.raises(telwick.Error, match="whole tag") as refusal:
+        client.delete_prefix("{u7")
+    assert refusal.type is telwick.Error
+    assert client.delete_prefix("{u7}/") == 10_005
+    assert {record.key for record in client.scan()} == {b"{u7}", b"{u70}/a"}
+
+
+def test_delete_prefix_skips_held_keys(client: telwick.Client, cluster: Cluster, binary: Path) -> None:
+    client.write_batch({"{u7}/a": "", "{u7}/held": "", "{u7}/z": ""})
+    run_command(binary, "hold", "add", "--case", "17", "--key", "{u7}/held", "--endpoints", cluster.peer_addresses[0])
+    try:
+        with pytest.raises(telwick.Error, match=r"1 keys .* remain, and 2 were deleted") as refusal:
+            client.delete_prefix("{u7}/")
+        assert refusal.value.code == "held"
+        assert [record.key for record in client.scan("{u7}/")] == [b"{u7}/held"]
+    finally:
+        run_command(binary, "hold", "remove", "--case", "17", "--endpoints", cluster.peer_addresses[0])
