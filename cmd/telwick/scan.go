@@ -1,174 +1,176 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
-	"github.com/telwick/telwick/internal/base/ratelimit"
+	"github.com/telwick/telwick/internal/encoding/arrowstream"
 	"github.com/telwick/telwick/internal/job"
-	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/scanjob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
-	"github.com/telwick/telwick/position"
 )
 
 func init() { registerCommand(newScanCommand) }
 
-// maxUnmonitoredLimit is the largest --limit that costs less than a request to every partition,
-// which the detection of rollbacks needs.
-const maxUnmonitoredLimit = 1000
+// maxScanCheckpointSize admits the checkpoint of a cluster with a million partitions.
+const maxScanCheckpointSize = 64 << 20
 
 type scanFlags struct {
-	parameters              scanrange.Parameters
-	prefix, startKey, cutID string
-	keysOnly, countOnly     bool
-	workers, limit          int
+	scanjob.Options
+	parameters                                         scanrange.Parameters
+	prefix, startKey, format, location, checkpointPath string
+	fields                                             []string
+	countOnly                                          bool
 }
 
 func newScanCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scan",
-		Short: "Print the records of a range as JSON Lines",
-		Long: `Print the records of a range as JSON Lines, in position order unless --workers is above 1.
+		Short: "Print the records of a range as JSON Lines or as an Arrow stream",
+		Long: `Print the records of a range of a cluster, or of an export with --from.
+
+JSON Lines are in position order unless --workers is above 1. An Arrow stream is in that order only
+with --workers 1 or --limit. Its readers fail on it unless the scan has finished.
 
 After --limit records, the resume token is printed on standard error. Pass it as --token, with the
 same --end, --segment, --prefix and --cut. No token is printed if the range ended first.`,
 		Args: cobra.NoArgs,
 	}
-	flags, control := addClientFlags(command), addJobNameFlag(command)
+	cluster, control := addClientFlags(command), addJobNameFlag(command)
 	addRateFlag(command, &control.MaxRate)
-	var scan scanFlags
-	command.Flags().StringVar(&scan.parameters.Token, "token", "", "start at this token")
-	command.Flags().StringVar(&scan.startKey, "start-key", "", "start at the position of this `KEY`, which may be absent")
-	command.Flags().StringVar(&scan.parameters.End, "end", "", "stop before this token")
-	command.Flags().StringVar(&scan.parameters.Segment, "segment", "", "read only segment `I/N`: interval I of N equal hash intervals, counted from 0")
-	command.Flags().StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
-	command.Flags().Var((*cutIDValue)(&scan.cutID), "cut", "read the state of the cut `ID`, from telwick cut create")
-	command.Flags().BoolVar(&scan.keysOnly, "keys-only", false, "omit values")
-	command.Flags().BoolVar(&scan.countOnly, "count", false, "print only the number of records")
-	command.Flags().IntVar(&scan.workers, "workers", 0, "intervals to read in parallel (default 1, or 2 to 64 with --count)")
-	command.Flags().IntVar(&scan.limit, "limit", 0, "read in order, and stop after `N` records")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if (command.Flags().Changed("limit") && scan.limit < 1) || (command.Flags().Changed("workers") && scan.workers < 1) {
-			return withExitCode(exitInvalid, errors.New("--limit and --workers must be at least 1"))
+	scan := addScanFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := scan.complete(command); err != nil {
+			return withExitCode(exitInvalid, err)
 		}
 		control.Segment, _ = segment.Parse(scan.parameters.Segment) // Above segment.MaxCount, each process is a job.
-		return flags.useClient(func(store *kvclient.Client) error {
-			return control.runWithOutput(store, nil, func(ctx context.Context, process job.Process) error {
-				return scan.run(ctx, store, process, command.OutOrStdout(), command.ErrOrStderr())
+		run := func(source job.Source) error {
+			return control.runWithOutput(source.Cluster, nil, func(ctx context.Context, process job.Process) error {
+				scan.Process = process
+				return classifyJobError(scanjob.Run(ctx, source, scan.Options), "")
 			})
-		})
+		}
+		if !command.Flags().Changed("from") {
+			return cluster.useClient(func(store *kvclient.Client) error { return run(job.Source{Cluster: store}) })
+		}
+		export, err := openExport(command, archive.OpenComplete, scan.location, cluster.timeout)
+		if err != nil {
+			return classifyJobError(err, "")
+		}
+		if cluster.clusterID != "" && cluster.clusterID != export.ClusterID {
+			return job.NewInputError("%s is of cluster %s, and --cluster-id is %s", export.Store, export.ClusterID, cluster.clusterID)
+		}
+		return run(job.Source{Export: export})
 	}
 	return command
 }
 
-func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job.Process, stdout, stderr io.Writer) error {
-	f.parameters.Prefix, f.parameters.StartKey = []byte(f.prefix), []byte(f.startKey)
+func addScanFlags(command *cobra.Command) *scanFlags {
+	scan, flags := &scanFlags{}, command.Flags()
+	flags.StringVar(&scan.parameters.Token, "token", "", "start at this token")
+	flags.StringVar(&scan.startKey, "start-key", "", "start at the position of this `KEY`, which may be absent")
+	flags.StringVar(&scan.parameters.End, "end", "", "stop before this token")
+	flags.StringVar(&scan.parameters.Segment, "segment", "", "read only segment `I/N`: interval I of N equal hash intervals, counted from 0")
+	flags.StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
+	flags.Var((*cutIDValue)(&scan.Selection.Cut), "cut", "read the state of the cut `ID`, from telwick cut create")
+	flags.BoolVar(&scan.Selection.KeysOnly, "keys-only", false, "omit values")
+	flags.BoolVar(&scan.countOnly, "count", false, "print only the number of records")
+	flags.IntVar(&scan.Workers, "workers", 0, "intervals to read in parallel (default 1, or 2 to 64 with --count or --format arrow)")
+	flags.IntVar(&scan.Limit, "limit", 0, "read in order, and stop after `N` records")
+	flags.StringVar(&scan.format, "format", "jsonl", "jsonl, or arrow for an Arrow IPC stream with the columns key, value and version")
+	flags.StringSliceVar(&scan.fields, "fields", nil,
+		"replace the Arrow column value by these top-level JSON fields, each `NAME[:TYPE]`: string (default), json, int64, uint64, float64 or bool")
+	flags.StringVar(&scan.checkpointPath, "resume", "", "print only what the checkpoint of an Arrow stream in `FILE` has not read; - is standard input")
+	addCheckpointAgeFlag(command, &scan.MaxCheckpointAge)
+	flags.StringVar(&scan.location, "from", "", "read the export or continuous backup at `DIR_OR_URL` instead of a cluster")
+	addBaseDirectoryFlag(command)
+	addTimeFlag(command)
+	return scan
+}
+
+// complete validates the flags, and fills in f.Options.
+func (f *scanFlags) complete(command *cobra.Command) (err error) {
+	isSet := command.Flags().Changed
+	if (isSet("limit") && f.Limit < 1) || (isSet("workers") && (f.Workers < 1 || f.Workers > kvclient.MaxWorkers)) {
+		return fmt.Errorf("--limit and --workers must be at least 1, and --workers at most %d", kvclient.MaxWorkers)
+	}
+	for _, pair := range [][2]string{{"from", "cut"}, {"from", "endpoints"}, {"resume", "limit"}} {
+		if isSet(pair[0]) && isSet(pair[1]) {
+			return fmt.Errorf("--%s and --%s exclude each other", pair[0], pair[1])
+		}
+	}
+	for _, name := range []string{timeFlag, inconsistentFlag, baseDirectoryFlag} {
+		if isSet(name) && !isSet("from") {
+			return fmt.Errorf("--%s needs --from", name)
+		}
+	}
+	f.parameters.Prefix, f.parameters.StartKey, f.Selection.Prefix = []byte(f.prefix), []byte(f.startKey), []byte(f.prefix)
 	unread, err := f.parameters.Resolve()
 	if err != nil {
 		return err
 	}
-	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly, Cut: f.cutID}
-	if f.cutID == "" && (f.limit == 0 || f.limit > maxUnmonitoredLimit) {
-		if _, err := store.GetClusterID(ctx); err != nil {
-			return err
-		}
-		matching := unread.Intersect(position.OfPrefix(options.Prefix))
-		monitor := continuity.Start(ctx, store, continuity.Options{Interval: matching, Advice: "The scan is incomplete."})
-		defer monitor.Stop()
+	f.Selection.Interval, f.Output, f.Messages = &unread, command.OutOrStdout(), command.ErrOrStderr()
+	file, isFile := f.Output.(*os.File)
+	if isFile {
+		enlargePipe(file)
 	}
-	printer := startRecordPrinter(f, stdout)
-	meter := progress.StartPart(process.Progress, "scan", unread.Fraction(), unread.Fraction())
-	defer meter.Stop()
-	meter.CountTagsWith(ctx, job.Source{Cluster: store}.NewRecordCounter(options.Prefix))
-	// next is where an ordered scan resumes.
-	next := unread.Start
-	if f.limit == 0 && (f.workers > 1 || (f.workers == 0 && f.countOnly)) {
-		err = store.ScanParallel(ctx, kvclient.ParallelOptions{ScanOptions: options, Workers: f.workers, Limiter: process.Limiter},
-			func(_ context.Context, page *kvclient.Page) error {
-				meter.AddInterval(page.Interval, len(page.Records))
-				return printer.printRecords(page.Records)
-			})
-	} else {
-		next, err = f.scanInOrder(ctx, store, options, pacedPrinter{printer, process.Limiter, meter})
+	switch format := strings.ToLower(f.format); {
+	case format == "arrow" && isFile && term.IsTerminal(int(file.Fd())):
+		return errors.New("--format arrow is binary: redirect standard output to a file or a pipe")
+	case format == "arrow":
+		return f.completeArrow(command)
+	case format != "jsonl":
+		return fmt.Errorf("--format is %q; expected jsonl or arrow", f.format)
+	case isSet("fields") || isSet("resume"):
+		return errors.New("--fields and --resume need --format arrow")
+	case f.countOnly:
+		f.Format, f.Selection.KeysOnly = scanjob.FormatCount, true
 	}
-	// A token is valid only once the records before it are written.
-	if writeErr := printer.finish(); writeErr != nil {
-		return writeErr
-	}
-	count := int(printer.count.Load())
-	if errors.As(err, new(*continuity.RollbackError)) || errors.Is(err, kvclient.ErrCutLost) {
-		return err
-	}
-	if err != nil && count > 0 && next != unread.Start && !f.countOnly {
-		return fmt.Errorf("%w; resume with --token %s", err, next.Token())
-	}
-	if err == nil && f.limit > 0 && count == f.limit {
-		_, err = fmt.Fprintln(stderr, next.Token())
-	}
-	if err == nil && f.countOnly {
-		_, err = fmt.Fprintln(stdout, count)
-	}
-	return err
+	return nil
 }
 
-// scanInOrder returns the position after the records that it has passed to printer.
-func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions, printer pacedPrinter) (position.Position, error) {
-	options.PageRecords = f.limit
-	next, remaining := options.Interval.Start, cmp.Or(f.limit, math.MaxInt)
-	for page, err := range store.ScanPages(ctx, options) {
+func (f *scanFlags) completeArrow(command *cobra.Command) (err error) {
+	f.Format = scanjob.FormatArrow
+	switch hasFields := command.Flags().Changed("fields"); {
+	case f.countOnly:
+		return errors.New("--count and --format arrow exclude each other")
+	case hasFields && (len(f.fields) == 0 || f.Selection.KeysOnly):
+		return errors.New("--fields needs at least one name, and excludes --keys-only")
+	}
+	if f.Fields, err = arrowstream.ParseFields(f.fields); err != nil {
+		return fmt.Errorf("--fields: %w", err)
+	}
+	if command.Flags().Changed("resume") {
+		if f.Checkpoint, err = readScanCheckpoint(command.InOrStdin(), f.checkpointPath); err != nil {
+			return fmt.Errorf("--resume: %w", err)
+		}
+	}
+	return nil
+}
+
+// readScanCheckpoint never returns nil content without an error.
+func readScanCheckpoint(input io.Reader, path string) ([]byte, error) {
+	if path != "-" {
+		file, err := os.Open(path)
 		if err != nil {
-			return next, err
+			return nil, err
 		}
-		records := page.Records
-		next = page.Interval.End
-		if len(records) > remaining {
-			next = position.FindSeparator(position.OfKey(records[remaining-1].Key), position.OfKey(records[remaining].Key))
-			records = records[:remaining]
-		}
-		if unprinted, err := printer.printAtRate(ctx, records, page.Interval); err != nil {
-			return position.OfKey(unprinted[0].Key), err
-		}
-		page.Release()
-		remaining -= len(records)
-		if remaining == 0 {
-			break
-		}
+		defer file.Close()
+		input = file
 	}
-	return next, nil
-}
-
-// pacedPrinter divides the pages of an ordered scan, whose size does not follow the rate limit.
-type pacedPrinter struct {
-	*recordPrinter
-	limiter *ratelimit.Limiter
-	meter   *progress.Meter
-}
-
-// printAtRate prints records, which are those of interval. With an error, unprinted is not empty.
-func (p pacedPrinter) printAtRate(ctx context.Context, records []kvclient.Record, interval position.Interval) (unprinted []kvclient.Record, err error) {
-	const batchesPerSecond = 10
-	for len(records) > 0 {
-		burst := p.limiter.GetBatchSize(batchesPerSecond, math.MaxInt32)
-		count := min(burst, len(records))
-		if err := p.limiter.Wait(ctx, count, burst); err != nil {
-			return records, err
-		}
-		if err := p.printRecords(records[:count]); err != nil {
-			return records, err
-		}
-		printed := position.Interval{Start: interval.Start, End: position.OfKey(records[count-1].Key)}
-		p.meter.AddInterval(printed, count)
-		records, interval.Start = records[count:], printed.End
+	content, err := io.ReadAll(io.LimitReader(input, maxScanCheckpointSize+1))
+	if len(content) > maxScanCheckpointSize {
+		return nil, fmt.Errorf("a checkpoint has at most %d bytes", maxScanCheckpointSize)
 	}
-	p.meter.AddInterval(interval, 0)
-	return nil, nil
+	return content, err
 }

@@ -58,6 +58,11 @@ func (c *Client) NewCheckpoint(ctx context.Context, options ScanOptions) (*Check
 	if err != nil {
 		return nil, err
 	}
+	return BuildCheckpoint(clusterID, options), nil
+}
+
+// BuildCheckpoint is NewCheckpoint for a known cluster. It does not validate options.
+func BuildCheckpoint(clusterID string, options ScanOptions) *Checkpoint {
 	return &Checkpoint{
 		ClusterID:    clusterID,
 		Interval:     options.getInterval(),
@@ -67,7 +72,7 @@ func (c *Client) NewCheckpoint(ctx context.Context, options ScanOptions) (*Check
 		Cut:          options.Cut,
 		StartTime:    time.Now().UTC(),
 		Unread:       position.NewSet(options.getInterval()).Intervals(),
-	}, nil
+	}
 }
 
 // IsDone reports whether the scan has covered its whole range.

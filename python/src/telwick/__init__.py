@@ -1,5 +1,6 @@
-"""Client for Telwick's HTTP API."""
+"""Client for Telwick's HTTP API, and for its Arrow scans."""
 
+from ._arrow import BatchScan, scan_batches
 from ._batch import BatchResult, Mutation
 from ._checkpoint import Checkpoint
 from ._client import Client
@@ -8,6 +9,7 @@ from ._errors import (
     ConditionFailedError,
     CutLostError,
     Error,
+    IncompleteScanError,
     InvalidPageError,
     NotAtomicError,
     OutcomeUnknownError,
@@ -20,12 +22,14 @@ from ._tls import load_tls
 
 __all__ = [
     "BatchResult",
+    "BatchScan",
     "Checkpoint",
     "Client",
     "ConditionFailedError",
     "Cut",
     "CutLostError",
     "Error",
+    "IncompleteScanError",
     "InvalidPageError",
     "Listing",
     "Mutation",
@@ -37,4 +41,5 @@ __all__ = [
     "UnavailableError",
     "WrongClusterError",
     "load_tls",
+    "scan_batches",
 ]

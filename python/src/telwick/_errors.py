@@ -43,6 +43,10 @@ class CutLostError(Error):
     """The cut has expired or was deleted, or the nodes no longer hold it, as after a rolling restart."""
 
 
+class IncompleteScanError(Error):
+    """A scan of scan_batches ended early. Its checkpoint resumes it, unless the message reports lost writes or a lost cut."""
+
+
 class InvalidPageError(Error):
     """A page contradicts its request, so none of its records was delivered."""
 
