@@ -31,7 +31,7 @@ groups:
           summary: "{{ $value }} partitions lack a replica, and repair has not restored it. Run telwick cluster status."
 
       - alert: TelwickRepairWithheld
-        expr: max by (job, reason) (telwick_repairs_withheld) > 0
+        expr: max by (job, reason) (telwick_repairs_withheld{reason!="maintenance"}) > 0
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -25,7 +25,7 @@ func init() { registerCommand(newClusterCommand) }
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and configure a cluster"}
 	command.AddCommand(newClusterInitCommand(), newClusterStatusCommand(), newClusterSetCommand(), newClusterGetCommand(), newClusterCheckCommand())
-	command.AddCommand(newClusterRecoverCommand(), newClusterUnlockCommand())
+	command.AddCommand(newClusterRecoverCommand(), newClusterUnlockCommand(), newClusterMaintenanceCommand())
 	return command
 }
 
@@ -75,13 +75,14 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		if node.DiskTotalBytes > 0 {
 			freeSpace = humanize.IBytes(node.DiskFreeBytes)
 		}
-		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", node.ID, node.Address, cmp.Or(node.Zone, "-"), state,
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", node.ID, node.Address, formatFailureDomain(node), state,
 			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.Size), freeSpace, cmp.Or(node.Version, "-")))
 	}
 	rows = append(rows, "", "Cluster: "+status.ClusterID, "Cluster name: "+status.ClusterName, describeFeatureLevel(status),
 		fmt.Sprintf("Partitions: %d (%d unavailable, %d under-replicated, %d moving)",
 			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
 		describeSystemPartition(status.SystemPartition))
+	rows = append(rows, describeMaintenance(status)...)
 	rows = append(rows, describeWriteAccess(status)...)
 	rows = append(rows, describeCuts(status)...)
 	rows = append(rows, describeDividedTags(status.DividedTags)...)
@@ -96,6 +97,13 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		rows = append(rows, "Problem: "+problem.Message)
 	}
 	return printTable(output, rows)
+}
+
+func formatFailureDomain(node admin.NodeStatus) string {
+	if node.Rack == "" {
+		return cmp.Or(node.Zone, "-")
+	}
+	return cmp.Or(node.Zone, "-") + "/" + node.Rack
 }
 
 // describeFeatureLevel also names what keeps the level below the newest that a node supports.

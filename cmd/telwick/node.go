@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -22,12 +23,25 @@ func newNodeCommand() *cobra.Command {
 
 func newNodeOKToStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "ok-to-stop ID...",
+		Use:   "ok-to-stop {ID... | --zone ZONE}",
 		Short: "Check that every partition stays available without some nodes",
 		Long:  "Exit 0 if every partition keeps a caught-up quorum without the nodes.\nOtherwise list the partitions that do not, and exit 1. It needs no quorum, and reserves nothing.",
-		Args:  cobra.MinimumNArgs(1),
+	}
+	zone := command.Flags().String("zone", "", "check all nodes of this zone, in addition to any IDs")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *zone != "" {
+			return nil
+		}
+		return cobra.MinimumNArgs(1)(command, arguments)
 	}
 	return setIDsAction(command, func(ctx context.Context, client *admin.Client, nodeIDs []uint64) error {
+		if *zone != "" {
+			zoneNodeIDs, err := client.ListZoneNodeIDs(ctx, *zone)
+			if err != nil {
+				return err
+			}
+			nodeIDs = slices.Compact(slices.Sorted(slices.Values(append(nodeIDs, zoneNodeIDs...))))
+		}
 		risks, err := client.CheckStop(ctx, nodeIDs)
 		if err != nil {
 			return err

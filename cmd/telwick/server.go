@@ -43,6 +43,7 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	isDiskTrusted := flags.Bool("trust-disk", false, "removed")
 	_ = flags.MarkHidden("trust-disk") // The flag exists.
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition go to distinct zones")
+	flags.StringVar(&config.Rack, "rack", "", "failure domain within the zone; replicas that must share a zone go to distinct racks")
 	flags.Var((*sizeValue)(&config.Memory), "memory", "memory of the whole process (default half of the machine or cgroup, at most 4GiB)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen on a non-loopback address without TLS")

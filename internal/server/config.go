@@ -23,7 +23,7 @@ import (
 	"github.com/telwick/telwick/internal/server/gateway"
 )
 
-// maxNameSize bounds --cluster-name, and --zone, which every copy of the directory holds for every node.
+// maxNameSize bounds --cluster-name, and --zone and --rack, which every copy of the directory holds for every node.
 const maxNameSize = 255
 
 // ErrInvalidConfig marks an error of Run that only another configuration can fix.
@@ -38,6 +38,7 @@ type Config struct {
 	// Advertise defaults to Listen.
 	Advertise string
 	Zone      string
+	Rack      string
 	Join      []string
 	// ClusterName is required at the first start, unless Listen is a loopback address.
 	ClusterName string
@@ -100,7 +101,7 @@ func (c *Config) validate() error {
 	case isWildcard(c.Advertise) && slices.ContainsFunc(c.Join, isRemote):
 		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
 	}
-	return cmp.Or(validateName("--zone", c.Zone), validateName("--cluster-name", c.ClusterName), validateAddress("--advertise", c.Advertise))
+	return cmp.Or(validateName("--zone", c.Zone), validateName("--rack", c.Rack), validateName("--cluster-name", c.ClusterName), validateAddress("--advertise", c.Advertise))
 }
 
 func validateName(flag, name string) error {

@@ -74,6 +74,7 @@ func (i *instance) collectRepairMetrics(metrics chan<- prometheus.Metric) {
 	description := prometheus.NewDesc("telwick_repairs_withheld", "Partitions whose repair this node's controller withholds.", []string{"reason"}, nil)
 	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(withheld.GetNoRoomPartitionCount()), "no_room")
 	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(withheld.GetDelayedPartitionCount()), "mass_failure")
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(withheld.GetMaintenancePartitionCount()), "maintenance")
 }
 
 // collectReplicaMetrics sums the reports of the replicas, the system partition's included.

@@ -53,6 +53,10 @@ func describeWithheldRepairs(withheld *pb.WithheldRepairs) (problems []health.Pr
 		problems = append(problems, health.Problem{Kind: health.KindRepairWithheld, Message: fmt.Sprintf(
 			"the repair of %d partitions is withheld, because it would leave too little disk space for puts: start the nodes that are down, or add nodes or space", count)})
 	}
+	if count := withheld.GetMaintenancePartitionCount(); count > 0 {
+		problems = append(problems, health.Problem{Kind: health.KindRepairWithheld, Message: fmt.Sprintf(
+			"the repair of %d partitions is withheld until the maintenance ends: start the nodes of its zone, or run `telwick cluster maintenance stop`", count)})
+	}
 	if nodeIDs := withheld.GetDelayedNodeIds(); len(nodeIDs) > 0 {
 		problems = append(problems, health.Problem{Kind: health.KindRepairWithheld, Message: fmt.Sprintf(
 			"%d nodes have failed together, so the repair of %d partitions is withheld until they have been down for %v: start them, or run `telwick node declare-lost ID` for each",

@@ -5,6 +5,7 @@ import (
 
 	"github.com/telwick/telwick/internal/control/jobregistry"
 	"github.com/telwick/telwick/internal/control/loss"
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/position"
 )
@@ -31,7 +32,9 @@ type Status struct {
 	ReadOnlyPartitionCount int     `json:"-"`
 	// LockedPartitionCounts holds, by job name, the partitions whose leader reports a lock of that job.
 	LockedPartitionCounts map[string]int `json:"-"`
-	Nodes                 []NodeStatus   `json:"nodes"`
+	// Maintenance is nil unless a zone is in maintenance.
+	Maintenance *setting.Maintenance `json:"maintenance"`
+	Nodes       []NodeStatus         `json:"nodes"`
 	// Problems is empty in a healthy cluster.
 	Problems       []health.Problem `json:"problems"`
 	PartitionCount int              `json:"partition_count"`
@@ -79,6 +82,7 @@ type NodeStatus struct {
 	Address     string `json:"address"`
 	HTTPAddress string `json:"http_address"`
 	Zone        string `json:"zone"`
+	Rack        string `json:"rack"`
 	State       string `json:"state"`
 	// Membership is active, draining, decommissioned, replaced or lost.
 	Membership   string `json:"membership"`

@@ -190,7 +190,7 @@ func (s *statusCollection) findClusterName() (name string) {
 func (s *statusCollection) summarize() *Status {
 	status := &Status{
 		Cuts: s.listCuts(), ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
-	status.ClusterName = s.findClusterName()
+	status.ClusterName, status.Maintenance = s.findClusterName(), s.getMaintenance()
 	status.FeatureLevel, status.MaxFeatureLevel = s.table.GetFeatureLevels().GetActive(), setting.MaxFeatureLevel.GetText(s.table)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {
@@ -280,7 +280,7 @@ func formatMembership(membership pb.Membership) string {
 func (s *statusCollection) describeNode(record *pb.NodeRecord) NodeStatus {
 	answer := s.answers[record.Id]
 	node := NodeStatus{
-		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,
+		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, Rack: record.Rack, State: StateUp,
 		Membership: s.describeMembership(record), SupportedFeatureLevel: cmp.Or(answer.GetNode(), record).SupportedFeatureLevel,
 		Size: answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(),
 		Alarms: answer.GetAlarms(), PinnedBytes: answer.GetPinnedBytes(), WriteP99Seconds: answer.GetWriteP99Seconds(),

@@ -129,6 +129,8 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodSetSetting, (*Controller).SetSetting)
 	handleOnController(h, server, wire.MethodGetSettings, (*Controller).GetSettings)
 	handleOnController(h, server, wire.MethodClaimReadOnly, (*Controller).ClaimReadOnly)
+	handleOnController(h, server, wire.MethodStartMaintenance, (*Controller).StartMaintenance)
+	handleOnController(h, server, wire.MethodStopMaintenance, (*Controller).StopMaintenance)
 	h.registerCutMethods(server)
 	h.registerJobMethods(server)
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)

@@ -91,7 +91,7 @@ func (c *Controller) Register(ctx context.Context, request *pb.NodeRecord) (reco
 			}
 		}
 		record = &pb.NodeRecord{
-			Id: c.lastNodeID + 1, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone, StoreId: request.StoreId,
+			Id: c.lastNodeID + 1, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone, Rack: request.Rack, StoreId: request.StoreId,
 			SupportedFeatureLevel: request.SupportedFeatureLevel,
 		}
 		c.setNodeLocked(record)
@@ -175,7 +175,7 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 	if known.IsReplaced {
 		c.clearReplacementLocked(node, pb.Membership_MEMBERSHIP_ACTIVE)
 	}
-	hasMoved := known.Address != sender.Address || known.HttpAddress != sender.HttpAddress || known.Zone != sender.Zone
+	hasMoved := known.Address != sender.Address || known.HttpAddress != sender.HttpAddress || known.Zone != sender.Zone || known.Rack != sender.Rack
 	if known.IsDown || hasMoved || known.SupportedFeatureLevel != sender.SupportedFeatureLevel {
 		sender.Membership, sender.IsErasurePending, sender.IsDown = node.record.Membership, node.record.IsErasurePending, false
 		c.setNodeLocked(sender)

@@ -49,6 +49,8 @@ type planLoop struct {
 	advice map[uint64]health.Advice
 	// isDelayed holds the result of findDelayedNodesLocked for the last plan.
 	isDelayed map[uint64]bool
+	// isInMaintenance holds the result of findDeadMaintenanceNodesLocked for the last plan.
+	isInMaintenance map[uint64]bool
 	// partitionInputs is reused from plan to plan.
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
@@ -89,7 +91,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	defer l.mu.Unlock()
 	l.detectFailuresLocked(stallDuration)
 	l.advanceFeatureLevelsLocked()
-	now := time.Now()
+	now, maintenance := time.Now(), l.expireMaintenanceLocked()
 	if l.reviewLeaseMembershipLocked(now) {
 		return state, false
 	}
@@ -99,7 +101,8 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	}
 	l.finishDrainsLocked()
 	l.isPlanStale, l.dueTime, l.advice = false, now.Add(maxPlanAge), advice
-	l.isDelayed = l.findDelayedNodesLocked(now)
+	l.isDelayed = l.findDelayedNodesLocked(now, maintenance)
+	l.isInMaintenance = l.findDeadMaintenanceNodesLocked(maintenance)
 
 	hasAllReports, nodeCounts := true, l.countNodesByAddressLocked()
 	for nodeID, node := range l.nodes {
@@ -111,11 +114,12 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 		hasAllReports = hasAllReports && (node.hasReported || isDown)
 		nodeAdvice := advice[nodeID]
 		state.Nodes = append(state.Nodes, planner.Node{
-			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsRemoved: node.record.IsRemoved(), IsUnreported: !node.hasReported,
-			IsEvacuated:   (node.isDead && !l.isDelayed[nodeID]) || !node.record.IsActive(),
-			IsProvisional: nodeCounts[node.record.Address] > 1,
-			IsImpaired:    node.isFenced || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
-			IsDegraded:    nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, IsBusy: nodeAdvice.IsBusy, CutPeerIDs: nodeAdvice.CutPeerIDs,
+			ID: nodeID, Zone: node.record.Zone, Rack: node.record.Rack, IsDown: isDown, IsRemoved: node.record.IsRemoved(), IsUnreported: !node.hasReported,
+			IsEvacuated:     (node.isDead && !l.isDelayed[nodeID] && !l.isInMaintenance[nodeID]) || !node.record.IsActive(),
+			IsInMaintenance: maintenance.Includes(node.record.Zone) && !node.record.IsRemoved(),
+			IsProvisional:   nodeCounts[node.record.Address] > 1,
+			IsImpaired:      node.isFenced || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
+			IsDegraded:      nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, IsBusy: nodeAdvice.IsBusy, CutPeerIDs: nodeAdvice.CutPeerIDs,
 			CapacityBytes: nodeAdvice.CapacityBytes, AvailableBytes: nodeAdvice.AvailableBytes,
 		})
 	}

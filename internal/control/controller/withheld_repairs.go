@@ -15,7 +15,7 @@ import (
 const massFailureFactor = 6
 
 // findDelayedNodesLocked returns the dead nodes whose repair waits, because a widespread failure began within dead-after of their own.
-func (l *planLoop) findDelayedNodesLocked(now time.Time) map[uint64]bool {
+func (l *planLoop) findDelayedNodesLocked(now time.Time, maintenance setting.Maintenance) map[uint64]bool {
 	failed := l.collectFailedNodesLocked()
 	failureTimes := make([]time.Time, 0, len(failed))
 	for _, node := range failed {
@@ -29,12 +29,26 @@ func (l *planLoop) findDelayedNodesLocked(now time.Time) map[uint64]bool {
 	for nodeID, node := range failed {
 		groupSize := countFailuresUntil(node.lastReportTime.Add(deadAfter)) - countFailuresUntil(node.lastReportTime.Add(-deadAfter))
 		repairTime := node.lastReportTime.Add(massFailureFactor * deadAfter)
-		if node.isDead && now.Before(repairTime) && planner.IsWidespread(groupSize, nodeCount) {
+		if node.isDead && now.Before(repairTime) && !maintenance.Includes(node.record.Zone) && planner.IsWidespread(groupSize, nodeCount) {
 			isDelayed[nodeID] = true
 			l.schedulePlan(repairTime)
 		}
 	}
 	return isDelayed
+}
+
+// findDeadMaintenanceNodesLocked returns the dead nodes whose repair waits for the end of maintenance.
+func (c *Controller) findDeadMaintenanceNodesLocked(maintenance setting.Maintenance) map[uint64]bool {
+	if maintenance.Zone == "" {
+		return nil
+	}
+	isWithheld := map[uint64]bool{}
+	for nodeID, node := range c.collectFailedNodesLocked() {
+		if node.isDead && maintenance.Includes(node.record.Zone) {
+			isWithheld[nodeID] = true
+		}
+	}
+	return isWithheld
 }
 
 // collectFailedNodesLocked returns the active nodes that are down and have a voter. To a new controller, the nodes that
@@ -65,13 +79,21 @@ func (l *planLoop) publishWithheldRepairs(state planner.State, plan planner.Resu
 	if len(l.isDelayed) > 0 {
 		withheld.DelayedNodeIds = slices.Sorted(maps.Keys(l.isDelayed))
 		withheld.DelaySeconds = uint64((massFailureFactor * setting.DeadAfter.Get(l.table)).Seconds())
-		for _, partition := range state.Partitions {
-			if slices.ContainsFunc(partition.NodeIDs, func(nodeID uint64) bool { return l.isDelayed[nodeID] }) {
-				withheld.DelayedPartitionCount++
-			}
-		}
+		withheld.DelayedPartitionCount = countPartitionsOn(state, l.isDelayed)
+	}
+	if len(l.isInMaintenance) > 0 {
+		withheld.MaintenancePartitionCount = countPartitionsOn(state, l.isInMaintenance)
 	}
 	l.withheldRepairs.Store(withheld)
+}
+
+func countPartitionsOn(state planner.State, isIncluded map[uint64]bool) (count uint32) {
+	for _, partition := range state.Partitions {
+		if slices.ContainsFunc(partition.NodeIDs, func(nodeID uint64) bool { return isIncluded[nodeID] }) {
+			count++
+		}
+	}
+	return count
 }
 
 // GetWithheldRepairs returns nil unless the controller runs on this node. The caller must not modify the result.

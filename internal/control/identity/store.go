@@ -32,7 +32,7 @@ type Config struct {
 	// Directory holds the identity file.
 	Directory string
 	// Address and HTTPAddress are the advertised addresses.
-	Address, HTTPAddress, Zone string
+	Address, HTTPAddress, Zone, Rack string
 	// Hooks is nil outside simulations.
 	Hooks *testhook.Hooks
 }
@@ -118,7 +118,7 @@ func (s *Store) GetAddress() string { return s.config.Address }
 func (s *Store) DescribeNode() *pb.NodeRecord {
 	state := s.GetState()
 	return &pb.NodeRecord{
-		Id: state.NodeId, Address: s.config.Address, HttpAddress: s.config.HTTPAddress, Zone: s.config.Zone, StoreId: state.StoreId,
+		Id: state.NodeId, Address: s.config.Address, HttpAddress: s.config.HTTPAddress, Zone: s.config.Zone, Rack: s.config.Rack, StoreId: state.StoreId,
 		SupportedFeatureLevel: s.supportedLevel,
 	}
 }

@@ -43,7 +43,7 @@ type Config struct {
 	// Directory holds the identity file and the copy of the cluster's directory.
 	Directory string
 	// Address and HTTPAddress are the advertised addresses.
-	Address, HTTPAddress, Zone string
+	Address, HTTPAddress, Zone, Rack string
 	// Join holds addresses of other nodes, and may include Address.
 	Join []string
 	// ClusterName, unless it is empty, is the name of the only cluster that an empty node joins or creates.
@@ -95,7 +95,7 @@ func Open(config Config) (*Member, error) {
 	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	seeds := slices.DeleteFunc(slices.Clone(config.Join), func(address string) bool { return address == config.Address })
 	store, err := identity.Open(identity.Config{
-		FS: cmp.Or(config.FS, vfs.Default), Directory: config.Directory, Address: config.Address, HTTPAddress: config.HTTPAddress, Zone: config.Zone,
+		FS: cmp.Or(config.FS, vfs.Default), Directory: config.Directory, Address: config.Address, HTTPAddress: config.HTTPAddress, Zone: config.Zone, Rack: config.Rack,
 		Hooks: config.Hooks,
 	})
 	if err != nil {

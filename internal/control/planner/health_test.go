@@ -138,3 +138,22 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 		}
 	})
 }
+
+func TestMaintenanceMovesLeadershipsAndNoReplica(t *testing.T) {
+	for _, isBalancing := range []bool{false, true} {
+		s := newSimulation(1, 30, 180, "a", "b", "c")
+		s.addNodes(3)
+		s.IsBalancing, s.ReplicaCount = isBalancing, 5
+		for i := range s.Nodes {
+			s.Nodes[i].IsInMaintenance = s.Nodes[i].Zone == "a"
+		}
+		s.getNode(1).IsDegraded = true
+		s.cutLink(4, s.Partitions[slices.IndexFunc(s.getDataPartitions(), func(p Partition) bool { return slices.Contains(p.NodeIDs[1:], 4) })+1].NodeIDs[0])
+		s.settle(t)
+		assert.Zero(t, s.moveCount)
+		for _, p := range s.Partitions {
+			assert.NotEqual(t, "a", s.getNode(p.LeaderNodeID).Zone, "partition %d", p.ID)
+		}
+		assert.LessOrEqual(t, slices.Max(s.listLeaderCounts()), 11.0, "the mean is 9")
+	}
+}

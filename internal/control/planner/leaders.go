@@ -23,10 +23,10 @@ type leadership struct {
 	work float64
 }
 
-// planLeaderBalance evens out the work of leaders: writes, which follow the partition count, and
+// planTransfers takes leaderships from the nodes in maintenance, and evens out the work of leaders: writes, which follow the partition count, and
 // scans, which follow the size, or the measured rate of a hot partition. It spreads the hot
 // partitions among themselves, and then fills the gaps with the others.
-func (m *model) planLeaderBalance() {
+func (m *model) planTransfers() {
 	var meanWeight, meanScanRate float64
 	for _, p := range m.partitions {
 		meanWeight += p.weight / float64(len(m.partitions))
@@ -36,7 +36,13 @@ func (m *model) planLeaderBalance() {
 	var hot []leadership
 	others := make([]leadership, 0, len(m.partitions))
 	for _, p := range m.partitions {
-		if p.isSystem || p.leader == nil || p.leader.IsDown || !p.hasVoter(p.leader) {
+		if p.leader == nil || p.leader.IsDown || !p.hasVoter(p.leader) {
+			continue
+		}
+		if p.isSystem {
+			if p.leader.IsInMaintenance {
+				others = append(others, leadership{p, 0})
+			}
 			continue
 		}
 		work := 1 + p.weight/meanWeight
@@ -76,7 +82,7 @@ func (m *model) spreadLeaderships(leaderships []leadership) {
 	}
 	for _, l := range leaderships {
 		from := l.leader
-		if l.isBusy || from.transferCount >= maxTransfersPerNode {
+		if l.isBusy || from.transferCount >= maxTransfersPerNode || (!m.isBalancing && !from.IsInMaintenance) {
 			continue
 		}
 		var to *node
@@ -85,13 +91,23 @@ func (m *model) spreadLeaderships(leaderships []leadership) {
 				to = n
 			}
 		}
+		switch {
+		case to == nil || to.transferCount >= maxTransfersPerNode:
+		case from.IsInMaintenance:
+			m.transfer(l, to, "maintenance")
 		// Comparing the two nodes, not each with the mean, lets a surplus spread beyond a node's peers.
-		if to == nil || to.transferCount >= maxTransfersPerNode || from.leaderLoad-to.leaderLoad <= max(l.work*gainMargin, meanLoad*leaderTolerance) {
-			continue
+		case from.leaderLoad-to.leaderLoad > max(l.work*gainMargin, meanLoad*leaderTolerance):
+			m.transfer(l, to, "leader balance")
 		}
-		from.leaderLoad, to.leaderLoad = from.leaderLoad-l.work, to.leaderLoad+l.work
-		from.transferCount++
-		to.transferCount++
-		m.actions = append(m.actions, Action{PartitionID: l.ID, LeaderNodeID: to.ID, Reason: "leader balance"})
 	}
+}
+
+// transfer plans a leadership transfer, and updates the model.
+func (m *model) transfer(l leadership, to *node, reason string) {
+	from := l.leader
+	from.leaderLoad, to.leaderLoad = from.leaderLoad-l.work, to.leaderLoad+l.work
+	from.transferCount++
+	to.transferCount++
+	l.leader, l.isBusy = to, true
+	m.actions = append(m.actions, Action{PartitionID: l.ID, LeaderNodeID: to.ID, Reason: reason})
 }

@@ -34,8 +34,9 @@ type model struct {
 	// movingCount is the number of moves that are planned, or in progress with a quorum.
 	movingCount int
 	// hasWidespreadLoss is the result of that function for the input.
-	hasWidespreadLoss bool
-	actions           []Action
+	hasWidespreadLoss           bool
+	isBalancing, hasMaintenance bool
+	actions                     []Action
 }
 
 type node struct {
@@ -90,7 +91,7 @@ type partition struct {
 }
 
 func newModel(state State) *model {
-	m := &model{maxMoves: state.MaxMovesPerNode, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
+	m := &model{maxMoves: state.MaxMovesPerNode, isBalancing: state.IsBalancing, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
 	nodesByID := m.addNodes(state.Nodes)
 	m.chooseVoterCounts(state)
 	partitions := make([]partition, len(state.Partitions))
@@ -132,6 +133,7 @@ func (m *model) addNodes(inputs []Node) map[uint64]*node {
 			n.share, n.room = float64(input.CapacityBytes)/meanCapacity, float64(input.AvailableBytes)
 		}
 		nodesByID[n.ID] = n
+		m.hasMaintenance = m.hasMaintenance || n.IsInMaintenance
 		if !n.IsEvacuated {
 			m.retainedCount++
 		} else if !n.IsDown && !n.IsRemoved {
@@ -227,7 +229,7 @@ func (m *model) canSend(p *partition) bool {
 func (n *node) isLive() bool { return !n.IsDown && !n.IsEvacuated }
 
 // isTarget reports whether an optional action may choose n.
-func (n *node) isTarget() bool { return n.isLive() && !n.IsImpaired }
+func (n *node) isTarget() bool { return n.isLive() && !n.IsImpaired && !n.IsInMaintenance }
 
 func (n *node) hasRoom(p *partition) bool { return p.weight < n.room }
 
@@ -281,7 +283,7 @@ func (c *copyset) hasQuorum() bool {
 // countCutLinks counts the voters that n cannot reach, and that stay when from leaves.
 func (c *copyset) countCutLinks(from, n *node) (count int) {
 	for _, other := range c.voters {
-		if other != from && slices.Contains(n.CutPeerIDs, other.ID) {
+		if other != from && !other.IsInMaintenance && slices.Contains(n.CutPeerIDs, other.ID) {
 			count++
 		}
 	}

@@ -37,6 +37,9 @@ type Node struct {
 	IsProvisional bool
 	// IsImpaired marks a node that is a target only for a repair that has no other.
 	IsImpaired bool
+	// IsInMaintenance marks a node that is about to restart. It counts as impaired, gives its leaderships away, and keeps its
+	// replicas unless it IsEvacuated or IsFull. While any node has it, the plan has no move that is not a repair.
+	IsInMaintenance bool
 	// IsDegraded marks an impaired node whose replicas move if a target is healthy and has room.
 	IsDegraded bool
 	// IsBusy marks a node without spare capacity. Among targets that stay near the mean load, it comes last.
@@ -86,7 +89,7 @@ type State struct {
 	ReplicaCount int
 	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends.
 	MaxMovesPerNode int
-	// IsBalancing enables the optional steps, which are all but repair.
+	// IsBalancing enables the optional steps, which are all but repair and maintenance.
 	IsBalancing bool
 }
 
@@ -113,10 +116,12 @@ func Plan(state State) Result {
 	m := newModel(state)
 	m.planRepairs()
 	m.planDegradedReplacements()
-	if state.IsBalancing {
+	if state.IsBalancing && !m.hasMaintenance {
 		m.planDomainSeparation()
 		m.planByteBalance()
-		m.planLeaderBalance()
+	}
+	if state.IsBalancing || m.hasMaintenance {
+		m.planTransfers()
 	}
 	return Result{Actions: m.actions, WithheldRepairCount: m.countWithheldRepairs()}
 }

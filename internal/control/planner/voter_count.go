@@ -19,8 +19,8 @@ func (m *model) chooseVoterCounts(state State) {
 	}
 	if m.retainedCount >= maxVoterCount {
 		m.dataVoterCount = m.replicaCount
-		// Voters spread 3-1-1 lose their quorum with one zone, which 1-1-1 do not.
-		if spreadCount >= maxVoterCount || zoneCount < minVoterCount {
+		// Voters spread 3-1-1 lose their quorum with one zone, which 1-1-1 do not. A ReplicaCount of 5 accepts that.
+		if spreadCount >= maxVoterCount || zoneCount < minVoterCount || m.replicaCount == maxVoterCount {
 			m.systemVoterCount = maxVoterCount
 		}
 	}
@@ -43,7 +43,7 @@ func (m *model) getVoterCount(p *partition) int {
 func (m *model) planEnlargement(p *partition) {
 	isEven := len(p.voters) > minVoterCount
 	switch {
-	case !isEven && slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown || n.IsUnreported }):
+	case !isEven && (m.hasMaintenance || slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown || n.IsUnreported })):
 		p.isDeferred = true
 	case m.canEnlarge(p):
 		if to := m.findTarget(p, nil); to != nil && m.canReceive(to) {

@@ -105,8 +105,11 @@ func TestVoterCountNeverLowersAvailability(t *testing.T) {
 				isDead := slices.Contains(test.deadIDs, nodeID)
 				state.Nodes = append(state.Nodes, Node{ID: nodeID, Zone: string(zone), IsDown: isDead || slices.Contains(test.downIDs, nodeID), IsEvacuated: isDead})
 			}
+			if partitionID == pb.SystemPartitionID {
+				state.ReplicaCount = 3
+			}
 			expected := test.expected
-			if partitionID != pb.SystemPartitionID && test.zones == "abcaa" {
+			if state.ReplicaCount == 5 && test.zones == "abcaa" {
 				expected = []Move{{AddNodeID: 4}} // The setting asks for it.
 			}
 			var moves []Move

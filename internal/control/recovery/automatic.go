@@ -27,7 +27,8 @@ func (c *coordinator) runAutomaticRecoveries(ctx context.Context) {
 			return
 		}
 		delay := setting.AutoRecoverAfter.Get(c.relay.Table)
-		if delay == 0 || !c.hasWaitingReplica() {
+		// The absent nodes of a maintenance will return. Its end is checked here, because the controller may have no quorum.
+		if delay == 0 || time.Now().Before(setting.GetMaintenance(c.relay.Table).EndTime) || !c.hasWaitingReplica() {
 			waitStart = time.Now()
 			continue
 		}

@@ -83,7 +83,9 @@ type NodeRecord struct {
 	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone        string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Membership  Membership             `protobuf:"varint,5,opt,name=membership,proto3,enum=telwick.internal.Membership" json:"membership,omitempty"`
+	// A failure domain within the zone, or empty.
+	Rack       string     `protobuf:"bytes,70,opt,name=rack,proto3" json:"rack,omitempty"`
+	Membership Membership `protobuf:"varint,5,opt,name=membership,proto3,enum=telwick.internal.Membership" json:"membership,omitempty"`
 	// The controller has had no recent report from the node.
 	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// Drawn at random when the data directory is first used. It makes joining idempotent, and
@@ -160,6 +162,13 @@ func (x *NodeRecord) GetHttpAddress() string {
 func (x *NodeRecord) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetRack() string {
+	if x != nil {
+		return x.Rack
 	}
 	return ""
 }
@@ -1108,6 +1117,58 @@ func (x *SettingRequest) GetReadOnlyGeneration() uint64 {
 	return 0
 }
 
+type MaintenanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          string                 `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	DurationMs    uint64                 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceRequest) Reset() {
+	*x = MaintenanceRequest{}
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceRequest) ProtoMessage() {}
+
+func (x *MaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*MaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MaintenanceRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *MaintenanceRequest) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 // ReadOnlyGeneration identifies one command that changes the setting read-only. In a request, 0 asks for a
 // new generation, and any other value fails with FAILED_PRECONDITION unless it is the last one issued.
 type ReadOnlyGeneration struct {
@@ -1119,7 +1180,7 @@ type ReadOnlyGeneration struct {
 
 func (x *ReadOnlyGeneration) Reset() {
 	*x = ReadOnlyGeneration{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1192,7 @@ func (x *ReadOnlyGeneration) String() string {
 func (*ReadOnlyGeneration) ProtoMessage() {}
 
 func (x *ReadOnlyGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1205,7 @@ func (x *ReadOnlyGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyGeneration.ProtoReflect.Descriptor instead.
 func (*ReadOnlyGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadOnlyGeneration) GetGeneration() uint64 {
@@ -1177,7 +1238,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1250,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1263,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeReport) GetNode() *NodeRecord {
@@ -1279,7 +1340,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1352,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1365,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionReport) GetRoute() *Route {
@@ -1331,7 +1392,7 @@ type PartitionLoad struct {
 
 func (x *PartitionLoad) Reset() {
 	*x = PartitionLoad{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1404,7 @@ func (x *PartitionLoad) String() string {
 func (*PartitionLoad) ProtoMessage() {}
 
 func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1417,7 @@ func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
 func (*PartitionLoad) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionLoad) GetSize() uint64 {
@@ -1387,7 +1448,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1460,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1473,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportResponse) GetControllerId() uint64 {
@@ -1477,7 +1538,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1550,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1563,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReport) GetNode() *NodeRecord {
@@ -1636,7 +1697,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1709,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1722,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredVersion) GetVersion() uint64 {
@@ -1675,13 +1736,14 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a%internal/protocol/pb/quarantine.proto\x1a!internal/protocol/pb/repair.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a%internal/protocol/pb/quarantine.proto\x1a!internal/protocol/pb/repair.proto\x1a#internal/protocol/pb/timeline.proto\"\xf6\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\x12<\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04rack\x18F \x01(\tR\x04rack\x12<\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\x0e2\x1c.telwick.internal.MembershipR\n" +
 	"membership\x12\x17\n" +
@@ -1781,7 +1843,11 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0eSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x120\n" +
-	"\x14read_only_generation\x18\x03 \x01(\x04R\x12readOnlyGeneration\"4\n" +
+	"\x14read_only_generation\x18\x03 \x01(\x04R\x12readOnlyGeneration\"I\n" +
+	"\x12MaintenanceRequest\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\x04R\n" +
+	"durationMs\"4\n" +
 	"\x12ReadOnlyGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1857,7 +1923,7 @@ func file_internal_protocol_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),            // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),         // 1: telwick.internal.NodeRecord
@@ -1871,65 +1937,66 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*Gossip)(nil),             // 9: telwick.internal.Gossip
 	(*NodeRequest)(nil),        // 10: telwick.internal.NodeRequest
 	(*SettingRequest)(nil),     // 11: telwick.internal.SettingRequest
-	(*ReadOnlyGeneration)(nil), // 12: telwick.internal.ReadOnlyGeneration
-	(*NodeReport)(nil),         // 13: telwick.internal.NodeReport
-	(*PartitionReport)(nil),    // 14: telwick.internal.PartitionReport
-	(*PartitionLoad)(nil),      // 15: telwick.internal.PartitionLoad
-	(*ReportResponse)(nil),     // 16: telwick.internal.ReportResponse
-	(*StatusReport)(nil),       // 17: telwick.internal.StatusReport
-	(*StoredVersion)(nil),      // 18: telwick.internal.StoredVersion
-	nil,                        // 19: telwick.internal.DirectoryUpdate.SettingsEntry
-	nil,                        // 20: telwick.internal.MemberState.PeerIncarnationsEntry
-	nil,                        // 21: telwick.internal.Gossip.ContactAgesMsEntry
-	nil,                        // 22: telwick.internal.StatusReport.BlockedPeersEntry
-	(*Route)(nil),              // 23: telwick.internal.Route
-	(*FeatureLevels)(nil),      // 24: telwick.internal.FeatureLevels
-	(*LeaseMembership)(nil),    // 25: telwick.internal.LeaseMembership
-	(*Timeline)(nil),           // 26: telwick.internal.Timeline
-	(*ForcedLoss)(nil),         // 27: telwick.internal.ForcedLoss
-	(*NodeProcess)(nil),        // 28: telwick.internal.NodeProcess
-	(*HealthReport)(nil),       // 29: telwick.internal.HealthReport
-	(*ReplicaReport)(nil),      // 30: telwick.internal.ReplicaReport
-	(*CutLeases)(nil),          // 31: telwick.internal.CutLeases
-	(*LostWrites)(nil),         // 32: telwick.internal.LostWrites
-	(*WithheldRepairs)(nil),    // 33: telwick.internal.WithheldRepairs
+	(*MaintenanceRequest)(nil), // 12: telwick.internal.MaintenanceRequest
+	(*ReadOnlyGeneration)(nil), // 13: telwick.internal.ReadOnlyGeneration
+	(*NodeReport)(nil),         // 14: telwick.internal.NodeReport
+	(*PartitionReport)(nil),    // 15: telwick.internal.PartitionReport
+	(*PartitionLoad)(nil),      // 16: telwick.internal.PartitionLoad
+	(*ReportResponse)(nil),     // 17: telwick.internal.ReportResponse
+	(*StatusReport)(nil),       // 18: telwick.internal.StatusReport
+	(*StoredVersion)(nil),      // 19: telwick.internal.StoredVersion
+	nil,                        // 20: telwick.internal.DirectoryUpdate.SettingsEntry
+	nil,                        // 21: telwick.internal.MemberState.PeerIncarnationsEntry
+	nil,                        // 22: telwick.internal.Gossip.ContactAgesMsEntry
+	nil,                        // 23: telwick.internal.StatusReport.BlockedPeersEntry
+	(*Route)(nil),              // 24: telwick.internal.Route
+	(*FeatureLevels)(nil),      // 25: telwick.internal.FeatureLevels
+	(*LeaseMembership)(nil),    // 26: telwick.internal.LeaseMembership
+	(*Timeline)(nil),           // 27: telwick.internal.Timeline
+	(*ForcedLoss)(nil),         // 28: telwick.internal.ForcedLoss
+	(*NodeProcess)(nil),        // 29: telwick.internal.NodeProcess
+	(*HealthReport)(nil),       // 30: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),      // 31: telwick.internal.ReplicaReport
+	(*CutLeases)(nil),          // 32: telwick.internal.CutLeases
+	(*LostWrites)(nil),         // 33: telwick.internal.LostWrites
+	(*WithheldRepairs)(nil),    // 34: telwick.internal.WithheldRepairs
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
 	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	23, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
-	19, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
-	24, // 4: telwick.internal.DirectoryUpdate.feature_levels:type_name -> telwick.internal.FeatureLevels
-	25, // 5: telwick.internal.DirectoryUpdate.lease_memberships:type_name -> telwick.internal.LeaseMembership
+	24, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	20, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
+	25, // 4: telwick.internal.DirectoryUpdate.feature_levels:type_name -> telwick.internal.FeatureLevels
+	26, // 5: telwick.internal.DirectoryUpdate.lease_memberships:type_name -> telwick.internal.LeaseMembership
 	1,  // 6: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
 	1,  // 7: telwick.internal.BootstrapConfig.nodes:type_name -> telwick.internal.NodeRecord
 	6,  // 8: telwick.internal.JoinResponse.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
 	3,  // 9: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
-	26, // 10: telwick.internal.JoinResponse.timeline:type_name -> telwick.internal.Timeline
+	27, // 10: telwick.internal.JoinResponse.timeline:type_name -> telwick.internal.Timeline
 	5,  // 11: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
 	6,  // 12: telwick.internal.MemberState.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
-	20, // 13: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
-	27, // 14: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
-	26, // 15: telwick.internal.MemberState.timeline:type_name -> telwick.internal.Timeline
-	25, // 16: telwick.internal.MemberState.lease_membership:type_name -> telwick.internal.LeaseMembership
-	24, // 17: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
-	28, // 18: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
-	21, // 19: telwick.internal.Gossip.contact_ages_ms:type_name -> telwick.internal.Gossip.ContactAgesMsEntry
+	21, // 13: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
+	28, // 14: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
+	27, // 15: telwick.internal.MemberState.timeline:type_name -> telwick.internal.Timeline
+	26, // 16: telwick.internal.MemberState.lease_membership:type_name -> telwick.internal.LeaseMembership
+	25, // 17: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
+	29, // 18: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
+	22, // 19: telwick.internal.Gossip.contact_ages_ms:type_name -> telwick.internal.Gossip.ContactAgesMsEntry
 	1,  // 20: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
-	14, // 21: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	29, // 22: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
-	24, // 23: telwick.internal.NodeReport.feature_levels:type_name -> telwick.internal.FeatureLevels
-	23, // 24: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
-	15, // 25: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	23, // 26: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	15, // 21: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	30, // 22: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
+	25, // 23: telwick.internal.NodeReport.feature_levels:type_name -> telwick.internal.FeatureLevels
+	24, // 24: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	16, // 25: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	24, // 26: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
 	1,  // 27: telwick.internal.StatusReport.node:type_name -> telwick.internal.NodeRecord
-	30, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
-	29, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
-	22, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
-	31, // 31: telwick.internal.StatusReport.cut_leases:type_name -> telwick.internal.CutLeases
-	32, // 32: telwick.internal.StatusReport.lost_writes:type_name -> telwick.internal.LostWrites
-	33, // 33: telwick.internal.StatusReport.withheld_repairs:type_name -> telwick.internal.WithheldRepairs
-	29, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	31, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
+	30, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
+	23, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
+	32, // 31: telwick.internal.StatusReport.cut_leases:type_name -> telwick.internal.CutLeases
+	33, // 32: telwick.internal.StatusReport.lost_writes:type_name -> telwick.internal.LostWrites
+	34, // 33: telwick.internal.StatusReport.withheld_repairs:type_name -> telwick.internal.WithheldRepairs
+	30, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
@@ -1956,7 +2023,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_cluster_proto_rawDesc), len(file_internal_protocol_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,9 +33,11 @@ type WithheldRepairs struct {
 	// The partitions with a voter on one of those nodes.
 	DelayedPartitionCount uint32 `protobuf:"varint,3,opt,name=delayed_partition_count,json=delayedPartitionCount,proto3" json:"delayed_partition_count,omitempty"`
 	// How long such a node must be down before its repair starts.
-	DelaySeconds  uint64 `protobuf:"varint,4,opt,name=delay_seconds,json=delaySeconds,proto3" json:"delay_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelaySeconds uint64 `protobuf:"varint,4,opt,name=delay_seconds,json=delaySeconds,proto3" json:"delay_seconds,omitempty"`
+	// The partitions with a voter on a dead node of the zone in maintenance.
+	MaintenancePartitionCount uint32 `protobuf:"varint,5,opt,name=maintenance_partition_count,json=maintenancePartitionCount,proto3" json:"maintenance_partition_count,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *WithheldRepairs) Reset() {
@@ -96,16 +98,24 @@ func (x *WithheldRepairs) GetDelaySeconds() uint64 {
 	return 0
 }
 
+func (x *WithheldRepairs) GetMaintenancePartitionCount() uint32 {
+	if x != nil {
+		return x.MaintenancePartitionCount
+	}
+	return 0
+}
+
 var File_internal_protocol_pb_repair_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_repair_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/repair.proto\x12\x10telwick.internal\"\xcf\x01\n" +
+	"!internal/protocol/pb/repair.proto\x12\x10telwick.internal\"\x8f\x02\n" +
 	"\x0fWithheldRepairs\x125\n" +
 	"\x17no_room_partition_count\x18\x01 \x01(\rR\x14noRoomPartitionCount\x12(\n" +
 	"\x10delayed_node_ids\x18\x02 \x03(\x04R\x0edelayedNodeIds\x126\n" +
 	"\x17delayed_partition_count\x18\x03 \x01(\rR\x15delayedPartitionCount\x12#\n" +
-	"\rdelay_seconds\x18\x04 \x01(\x04R\fdelaySecondsB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\rdelay_seconds\x18\x04 \x01(\x04R\fdelaySeconds\x12>\n" +
+	"\x1bmaintenance_partition_count\x18\x05 \x01(\rR\x19maintenancePartitionCountB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_repair_proto_rawDescOnce sync.Once

@@ -26,4 +26,7 @@ var (
 	MethodClaimReadOnly = NewMethod[*pb.ReadOnlyGeneration, *pb.ReadOnlyGeneration](59, "ClaimReadOnly", RoleAdmin)
 	// MethodGetSettings returns an update that holds only the settings.
 	MethodGetSettings = NewMethod[*pb.Empty, *pb.DirectoryUpdate](63, "GetSettings", RoleRead)
+	// These need feature level 2.
+	MethodStartMaintenance = NewMethod[*pb.MaintenanceRequest, *pb.DirectoryUpdate](52, "StartMaintenance", RoleAdmin)
+	MethodStopMaintenance  = NewMethod[*pb.Empty, *pb.Empty](53, "StopMaintenance", RoleAdmin)
 )

@@ -21,6 +21,7 @@ function listNotices(report) {
   return [
     ["waiting", describeIds(report.awaited_node_ids, (ids) => `recovering replicas wait for nodes ${ids}`)],
     ["waiting", describeIds(report.waiting_sole_voter_partition_ids, (ids) => `the only voter of partitions ${ids} waits`)],
+    ["maintenance", report.maintenance && `zone ${report.maintenance.zone} is not repaired until ${formatTime(report.maintenance.end_time)}, or telwick cluster maintenance stop`],
     ["read-only", report.read_only && "partitions refuse writes until telwick cluster set read-only off"],
     ["locked", report.locked_by !== null && `the job "${report.locked_by}" copies to this cluster, and other writes to its partitions fail`],
   ].filter(([, message]) => message).map(([kind, message]) => ({ kind, node_id: 0, message }));
@@ -32,6 +33,7 @@ function classifyHealth(report, notices) {
   if (report.problems.some((problem) => problem.kind === "lost_writes")) return ["Lost writes", "down"];
   if (notices.some((notice) => notice.kind === "recovery")) return ["Writes may be lost", "down"];
   if (report.problems.length > 0 || notices.some((notice) => notice.kind === "waiting")) return ["Degraded", "degraded"];
+  if (report.maintenance) return ["Maintenance", "degraded"];
   if (report.read_only) return ["Read-only", "degraded"];
   if (report.locked_by !== null) return ["Locked", "degraded"];
   return ["Healthy", "up"];

@@ -7,6 +7,7 @@ const MAX_NODE_ROWS = 50;
 const COLORS_BY_URGENCY = ["down", "degraded", "draining", "up", "removed"];
 
 const formatState = (_, node) => [createElement("i", { class: node.color }), node.stateText];
+const formatFailureDomain = (node) => (node.rack ? `${node.zone || "-"}/${node.rack}` : node.zone);
 const formatAddress = (address, node) => (node.pageURL ? createElement("a", { href: node.pageURL, title: `Status page of node ${node.id}` }, address) : address);
 // A node that did not answer has no value in such a column.
 const defineReportedColumn = (name, field, format, direction = -1) =>
@@ -17,7 +18,7 @@ const COLUMNS = [
   { name: "ID", getValue: (node) => node.id, direction: 1 },
   { name: "State", getValue: (node) => COLORS_BY_URGENCY.indexOf(node.color), format: formatState, direction: 1 },
   { name: "Address", getValue: (node) => node.address, format: formatAddress, direction: 1 },
-  { name: "Zone", getValue: (node) => node.zone, direction: 1 },
+  { name: "Zone", getValue: formatFailureDomain, direction: 1 },
   { name: "Replicas", getValue: (node) => node.replica_count, direction: -1 },
   { name: "Leaders", getValue: (node) => node.leader_count, direction: -1 },
   defineReportedColumn("Data", "size", formatSize),
@@ -40,7 +41,7 @@ function compareNodes(a, b) {
 // A number must equal the ID or the zone, because nearly every address contains it.
 function matchesFilter(node, text) {
   if (/^\d+$/.test(text)) return node.id === Number(text) || node.zone === text;
-  return [node.address, node.zone, node.stateText].some((field) => field.toLowerCase().includes(text));
+  return [node.address, formatFailureDomain(node), node.stateText].some((field) => field.toLowerCase().includes(text));
 }
 
 function createHeader(column, index) {
