@@ -85,7 +85,8 @@ func (c *Client) deleteRecords(ctx context.Context, page *Page, total *DeleteRes
 	for i, record := range page.Records {
 		mutations[i] = Mutation{Key: record.Key, Delete: true}
 	}
-	result, err := c.Batch(ctx, mutations)
+	// A page of large records has few keys. As an ordinary write, its batch would make the node slow the others.
+	result, err := Writer{Client: c}.WriteBulkBatch(ctx, mutations)
 	if err != nil && !IsHeld(err) {
 		return err
 	}
