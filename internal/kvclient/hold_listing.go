@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,6 +57,24 @@ func (c *Client) ListHolds(ctx context.Context, query HoldQuery) iter.Seq2[hold.
 	}
 }
 
+// maxCollectedPageCount bounds the requests of one CollectHolds.
+const maxCollectedPageCount = 1024
+
+// CollectHolds joins the first pages of query until they have minCount holds. Inherited has those of each joined page.
+func (c *Client) CollectHolds(ctx context.Context, query HoldQuery, minCount int) (HoldPage, error) {
+	joined, pageCount := HoldPage{Interval: query.Interval}, 0
+	for page, err := range c.ListHoldPages(ctx, query) {
+		if err != nil {
+			return HoldPage{}, err
+		}
+		joined.Interval.End, joined.Holds, joined.Inherited = page.Interval.End, append(joined.Holds, page.Holds...), append(joined.Inherited, page.Inherited...)
+		if pageCount++; len(joined.Holds) >= minCount || pageCount == maxCollectedPageCount {
+			break
+		}
+	}
+	return joined, nil
+}
+
 // SummarizeHolds identifies the holds that start in query.Interval, of every case. It reports whether each partition there is read-only.
 func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary hold.Summary, isReadOnly bool, err error) {
 	query.isSummary, isReadOnly = true, true
@@ -88,8 +105,14 @@ func (c *Client) ListHoldPages(ctx context.Context, query HoldQuery) iter.Seq2[H
 				parts = append(parts, part)
 			}
 		}
-		// Most partitions need one page, so only the first pages are concurrent.
-		for group := range slices.Chunk(parts, c.GetFanOut()) {
+		// Most partitions need one page, so only the first pages are concurrent. Their number grows, so that a caller
+		// that stops early wastes at most as many as it has read.
+		for groupSize := 1; len(parts) > 0; groupSize = min(2*groupSize, c.GetFanOut()) {
+			if query.isSummary {
+				groupSize = c.GetFanOut()
+			}
+			group := parts[:min(groupSize, len(parts))]
+			parts = parts[len(group):]
 			firstPages, err := c.fetchFirstHoldPages(ctx, query, group)
 			for i := 0; i < len(group) && err == nil; i++ {
 				for page := firstPages[i]; err == nil; {

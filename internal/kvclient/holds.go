@@ -66,25 +66,26 @@ func (c *Client) RemoveCase(ctx context.Context, caseID string) (removedCount in
 	if err := hold.ValidateCase(caseID); err != nil {
 		return 0, classifyError(err)
 	}
-	var pending []hold.Hold
-	for page, err := range c.ListHoldPages(ctx, HoldQuery{Interval: position.All(), Case: caseID}) {
+	for query := (HoldQuery{Interval: position.All(), Case: caseID}); !query.Interval.IsEmpty(); {
+		page, err := c.CollectHolds(ctx, query, removalBatchCount)
+		if err == nil {
+			err = c.RemoveHoldPage(ctx, page)
+		}
 		if err != nil {
 			return 0, err
 		}
-		// An inherited hold can be all that an interrupted change has left.
-		for _, h := range slices.Concat(page.Inherited, page.Holds) {
-			h.SourceID = 0
-			pending = append(pending, h)
-		}
-		removedCount += len(page.Holds)
-		if len(pending) >= removalBatchCount || page.Interval.End.IsEnd() {
-			if err := (Writer{Client: c}).RemoveHolds(ctx, pending); err != nil {
-				return 0, err
-			}
-			pending = pending[:0]
-		}
+		removedCount, query.Interval.Start = removedCount+len(page.Holds), page.Interval.End
 	}
 	return removedCount, nil
+}
+
+// RemoveHoldPage removes the holds of page, whoever has added them. An inherited one can be all that an interrupted change has left.
+func (c *Client) RemoveHoldPage(ctx context.Context, page HoldPage) error {
+	holds := slices.Concat(page.Inherited, page.Holds)
+	for i := range holds {
+		holds[i].SourceID = 0
+	}
+	return Writer{Client: c}.RemoveHolds(ctx, holds)
 }
 
 func (w Writer) changeHolds(ctx context.Context, holds []hold.Hold, isRemoval bool) error {

@@ -99,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 
 	s.gateway = gateway.New(gateway.Config{
 		GetClient: s.getClient, GetScheduler: s.getScheduler, FindRoutes: s.findRoutes,
-		MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry,
+		MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry, Logger: config.Logger,
 	})
 	defer s.gateway.Close()
 	s.http, err = s.listenHTTP(s.checkReadiness, dashboard.NewHandlers(s.getStatus))

@@ -39,7 +39,7 @@ func RunGateway(ctx context.Context, config Config, client *kvclient.Client) (er
 		GetClient:    func() (*kvclient.Client, error) { return client, nil },
 		GetScheduler: func() (*admission.Scheduler, error) { return scheduler, nil },
 		FindRoutes:   client.FetchRoutes, IsStandalone: true,
-		MemoryBudget: s.memory.standaloneGateway, Connections: s.connections.Gateway, Metrics: config.Registry,
+		MemoryBudget: s.memory.standaloneGateway, Connections: s.connections.Gateway, Metrics: config.Registry, Logger: config.Logger,
 	})
 	defer s.gateway.Close()
 	s.http, err = s.listenHTTP(s.checkReadiness, nil)

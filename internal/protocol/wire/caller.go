@@ -29,7 +29,7 @@ func GetCaller(ctx context.Context) Caller {
 func (c *Conn) describeCaller() Caller {
 	caller := Caller{Identity: c.remote}
 	if c.tls != nil {
-		caller.Name = c.tls.ConnectionState().PeerCertificates[0].Subject.CommonName
+		caller.Name = GetCallerName(new(c.tls.ConnectionState()))
 	}
 	return caller
 }

@@ -23,7 +23,7 @@ func newGRPCListener(ctx context.Context) *grpcListener {
 }
 
 func (l *grpcListener) offer(conn *Conn) {
-	stream := &grpcConn{Conn: conn.socket.Conn, socket: conn.socket.Conn, reader: conn.reader, role: conn.role}
+	stream := &grpcConn{Conn: conn.socket.Conn, socket: conn.socket.Conn, reader: conn.reader, role: conn.role, callerName: conn.describeCaller().Name}
 	if conn.tls != nil {
 		conn.socket.isCapturing = false
 		stream.Conn = conn.tls
@@ -56,14 +56,17 @@ func (l *grpcListener) Addr() net.Addr { return *l.address.Load() }
 // grpcConn replays the bytes that identified the protocol, and carries the caller's role.
 type grpcConn struct {
 	net.Conn
-	socket net.Conn
-	reader io.Reader
-	role   Role
+	socket     net.Conn
+	reader     io.Reader
+	role       Role
+	callerName string
 }
 
 func (c *grpcConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
-func (c *grpcConn) RemoteAddr() net.Addr { return authenticatedAddress{c.Conn.RemoteAddr(), c.role} }
+func (c *grpcConn) RemoteAddr() net.Addr {
+	return authenticatedAddress{c.Conn.RemoteAddr(), c.role, c.callerName}
+}
 
 // GetSocket returns the network connection under one that a GRPCListener has accepted, or else conn.
 func GetSocket(conn net.Conn) net.Conn {

@@ -67,7 +67,22 @@ func GetAddressRole(address net.Addr) Role {
 	return authenticated.role
 }
 
+// GetAddressCallerName is GetAddressRole for Caller.Name.
+func GetAddressCallerName(address net.Addr) string {
+	authenticated, _ := address.(authenticatedAddress)
+	return authenticated.callerName
+}
+
+// GetCallerName returns Caller.Name for a connection whose state may be nil.
+func GetCallerName(state *tls.ConnectionState) string {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return ""
+	}
+	return state.PeerCertificates[0].Subject.CommonName
+}
+
 type authenticatedAddress struct {
 	net.Addr
-	role Role
+	role       Role
+	callerName string
 }

@@ -43,6 +43,8 @@ func classifyFailure(failure kvclient.Failure) telwickv1.FailureReason {
 	switch {
 	case errors.Is(failure.Err, kvclient.ErrNotInteger):
 		return telwickv1.FailureReason_FAILURE_REASON_NOT_INTEGER
+	case errors.Is(failure.Err, kvclient.ErrHeld):
+		return telwickv1.FailureReason_FAILURE_REASON_HELD
 	case errors.Is(failure.Err, kvclient.ErrOverflow):
 		return telwickv1.FailureReason_FAILURE_REASON_OVERFLOW
 	}
@@ -54,7 +56,7 @@ func formatFailureReason(reason telwickv1.FailureReason) string {
 	return strings.ToLower(strings.TrimPrefix(reason.String(), "FAILURE_REASON_"))
 }
 
-// failedBatchError is the error of an atomic gRPC batch, whose status carries failures.
+// failedBatchError is the error of a gRPC batch, whose status carries failures.
 type failedBatchError struct {
 	error
 	failures *telwickv1.BatchResponse
@@ -74,9 +76,12 @@ func (s grpcService) Batch(ctx context.Context, request *telwickv1.BatchRequest)
 		response.FailedIndexes = append(response.FailedIndexes, uint32(failure.Index))
 		response.FailureReasons = append(response.FailureReasons, classifyFailure(failure))
 	}
-	// The failures of another batch could exceed the 8 KiB that clients accept in a status.
-	if request.Atomic && len(result.Failures) > 0 {
-		return nil, failedBatchError{err, response}
+	if request.ListHeld && !request.Atomic && kvclient.IsHeld(err) {
+		return response, nil
+	}
+	// More failures could exceed the 8 KiB that clients accept in a status.
+	if count := len(result.Failures); err != nil && count > 0 && count <= kvclient.MaxAtomicMutations {
+		return nil, failedBatchError{err, &telwickv1.BatchResponse{FailedIndexes: response.FailedIndexes, FailureReasons: response.FailureReasons}}
 	}
 	return response, err
 }

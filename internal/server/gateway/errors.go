@@ -38,6 +38,8 @@ func classifyError(err error) errorClass {
 		return errorClass{"cut_lost", http.StatusGone, codes.FailedPrecondition, false}
 	case errors.Is(err, kvclient.ErrNotAtomic):
 		return errorClass{"not_atomic", http.StatusConflict, codes.FailedPrecondition, false}
+	case errors.Is(err, kvclient.ErrHeld):
+		return errorClass{"held", http.StatusForbidden, codes.PermissionDenied, false}
 	case errors.Is(err, errWrongCluster):
 		return errorClass{"wrong_cluster", http.StatusBadRequest, codes.InvalidArgument, false}
 	case errors.Is(err, errMethodNotAllowed):
@@ -98,7 +100,7 @@ func convertToGRPCError(err error) error {
 	if class.isRetryable {
 		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
 	}
-	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrNotAtomic) {
+	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrNotAtomic) || kvclient.IsHeld(err) {
 		details = append(details, &errdetails.ErrorInfo{Reason: class.name, Domain: "telwick"})
 	}
 	if failed, ok := errors.AsType[failedBatchError](err); ok {

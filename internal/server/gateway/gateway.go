@@ -5,8 +5,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +44,9 @@ type Config struct {
 	// Connections bounds the HTTP and gRPC connections together. Its limit also applies, separately, to
 	// the gRPC calls in progress.
 	Connections *connlimit.Limiter
-	// Metrics may be nil.
+	// Metrics and Logger may be nil.
 	Metrics prometheus.Registerer
+	Logger  *slog.Logger
 }
 
 // Gateway is the service behind both interfaces.
@@ -61,6 +64,7 @@ type Gateway struct {
 	grpcCalls   countLimit
 	activity    requestActivity
 	metrics     metrics
+	logger      *slog.Logger
 	witnesses   atomic.Pointer[fetchedWitnesses]
 }
 
@@ -73,6 +77,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		isStandalone:  config.IsStandalone,
+		logger:        cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		maxPageSize:   pageSize,
 		getClient:     config.GetClient,
 		getScheduler:  config.GetScheduler,

@@ -2,14 +2,11 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/proto"
 
@@ -69,16 +66,7 @@ func (g *Gateway) serveGetMany(response http.ResponseWriter, request *http.Reque
 		Keys keyList `json:"keys"`
 	}
 	requestLease, err := g.bodyMemory.readBody(response, request, maxGetManyBodySize, func(body io.Reader) error {
-		err := json.UnmarshalRead(skipByteOrderMark(body), &decoded, batchOptions)
-		if err == nil && decoded.Keys == nil {
-			err = errors.New(`"keys" is missing`)
-		}
-		if errors.Is(err, errTooManyKeys) {
-			return errTooManyKeys
-		} else if err != nil {
-			return fmt.Errorf(`%.400w; expected {"keys": [...]}, with each key in standard base64`, err)
-		}
-		return nil
+		return decodeListBody(body, &decoded, (*[][]byte)(&decoded.Keys), `{"keys": [...]}, with each key in standard base64`)
 	})
 	if err != nil {
 		return err
@@ -103,20 +91,7 @@ func (g *Gateway) serveGetMany(response http.ResponseWriter, request *http.Reque
 // keyList is a JSON array whose decoding stops at the limit on the number of keys.
 type keyList [][]byte
 
-func (l *keyList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '[' {
-		return cmp.Or(err, errors.New("not an array"))
-	}
-	for *l = (keyList{}); decoder.PeekKind() != ']'; {
-		if len(*l) == kvclient.MaxGetManyKeys {
-			return errTooManyKeys
-		}
-		var key []byte
-		if err := json.UnmarshalDecode(decoder, &key); err != nil {
-			return err
-		}
-		*l = append(*l, key)
-	}
-	_, err := decoder.ReadToken()
+func (l *keyList) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
+	*l, err = decodeBoundedList[[]byte](decoder, kvclient.MaxGetManyKeys, errTooManyKeys)
 	return err
 }

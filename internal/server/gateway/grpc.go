@@ -65,7 +65,7 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 	for _, method := range telwickv1.KeyValue_ServiceDesc.Methods {
 		fullName := "/" + description.ServiceName + "/" + method.MethodName
 		memory := g.bodyMemory
-		if fullName == telwickv1.KeyValue_Batch_FullMethodName {
+		if fullName == telwickv1.KeyValue_Batch_FullMethodName || fullName == telwickv1.KeyValue_AddHolds_FullMethodName {
 			memory = g.batchMemory
 		}
 		method.Handler = g.boundRequestMemory(method.Handler, memory, grpcMethods[fullName].maxDecompressedSize)
@@ -116,6 +116,9 @@ var grpcMethods = map[string]struct {
 	telwickv1.KeyValue_CreateCut_FullMethodName:    {"create_cut", wire.RoleRead, maxUnleasedSize},
 	telwickv1.KeyValue_RenewCut_FullMethodName:     {"renew_cut", wire.RoleRead, maxUnleasedSize},
 	telwickv1.KeyValue_DeleteCut_FullMethodName:    {"delete_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_AddHolds_FullMethodName:     {"add_holds", wire.RoleWrite, maxAddHoldsSize},
+	telwickv1.KeyValue_ListHolds_FullMethodName:    {"list_holds", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_RemoveHolds_FullMethodName:  {"remove_holds", wire.RoleAdmin, maxUnleasedSize},
 	telwickv1.KeyValue_ListCuts_FullMethodName:     {"list_cuts", wire.RoleRead, maxUnleasedSize},
 }
 

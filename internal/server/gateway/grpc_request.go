@@ -118,11 +118,15 @@ func decompressRequest(compressed []byte, maxSize int) (data []byte, err error) 
 // decodeRequest counts the mutations of a batch before it allocates them.
 func decodeRequest(data []byte, request proto.Message) error {
 	batch, isBatch := request.(*telwickv1.BatchRequest)
-	if isBatch && pb.CountFields(data) > limits.MaxBatchMutations {
+	if isBatch && countMutations(data) > limits.MaxBatchMutations {
 		return errTooManyMutations
 	}
 	if _, isGetMany := request.(*telwickv1.GetManyRequest); isGetMany && pb.CountFields(data) > kvclient.MaxGetManyKeys {
 		return errTooManyKeys
+	}
+	addition, isAddition := request.(*telwickv1.AddHoldsRequest)
+	if isAddition && pb.CountFields(data) > maxAddedHoldCount {
+		return errTooManyHolds
 	}
 	if err := proto.Unmarshal(data, request); err != nil {
 		return newInvalidError("decode request: %v", err)
@@ -132,7 +136,23 @@ func decodeRequest(data []byte, request proto.Message) error {
 			return err
 		}
 	}
+	for _, added := range addition.GetHolds() {
+		if err := refuseUnknownFields(added); err != nil {
+			return err
+		}
+	}
 	return refuseUnknownFields(request)
+}
+
+// countMutations returns the mutations of an encoded batch, up to its first malformed field.
+func countMutations(data []byte) (count int) {
+	const mutationsFieldNumber = 1
+	for number, _, size := protowire.ConsumeField(data); size > 0; number, _, size = protowire.ConsumeField(data) {
+		if data = data[size:]; number == mutationsFieldNumber {
+			count++
+		}
+	}
+	return count
 }
 
 // refuseUnknownFields keeps a condition or a filter of a newer or edited .proto file from being ignored.

@@ -50,6 +50,11 @@ var httpRoutes = map[string]map[string]httpRoute{
 		http.MethodPut:    {"renew_cut", wire.RoleRead, requestParts{hasQuery: true}, (*Gateway).serveRenewCut},
 		http.MethodDelete: {"delete_cut", wire.RoleRead, requestParts{}, (*Gateway).serveDeleteCut},
 	},
+	holdsPath: {
+		http.MethodPost:   {"add_holds", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveAddHolds},
+		http.MethodGet:    {"list_holds", wire.RoleRead, queryParts, (*Gateway).serveListHolds},
+		http.MethodDelete: {"remove_holds", wire.RoleAdmin, requestParts{hasQuery: true}, (*Gateway).serveRemoveHolds},
+	},
 	"/v1/get":     {http.MethodPost: {"get_many", wire.RoleRead, requestParts{hasBody: true}, (*Gateway).serveGetMany}},
 	"/v1/prefix":  {http.MethodDelete: {"delete_prefix", wire.RoleWrite, requestParts{hasQuery: true}, (*Gateway).serveDeletePrefix}},
 	"/v1/batch":   {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},

@@ -37,6 +37,8 @@ const (
 	// The stored value of an add is no decimal 64-bit integer.
 	FailureReason_FAILURE_REASON_NOT_INTEGER FailureReason = 2
 	FailureReason_FAILURE_REASON_OVERFLOW    FailureReason = 3
+	// The key is under a legal hold.
+	FailureReason_FAILURE_REASON_HELD FailureReason = 4
 )
 
 // Enum value maps for FailureReason.
@@ -46,12 +48,14 @@ var (
 		1: "FAILURE_REASON_CONDITION_FAILED",
 		2: "FAILURE_REASON_NOT_INTEGER",
 		3: "FAILURE_REASON_OVERFLOW",
+		4: "FAILURE_REASON_HELD",
 	}
 	FailureReason_value = map[string]int32{
 		"FAILURE_REASON_UNSPECIFIED":      0,
 		"FAILURE_REASON_CONDITION_FAILED": 1,
 		"FAILURE_REASON_NOT_INTEGER":      2,
 		"FAILURE_REASON_OVERFLOW":         3,
+		"FAILURE_REASON_HELD":             4,
 	}
 )
 
@@ -705,7 +709,10 @@ type BatchRequest struct {
 	// Up to 10,000, with up to 16 MiB of keys and values. The last mutation of a key wins, but a key with if_version or add must occur once.
 	Mutations []*Mutation `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Needs up to 1,000 mutations and 4 MiB, with distinct keys of one {tag}.
-	Atomic        bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	Atomic bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
+	// A batch that is not atomic applies its mutations of other keys than held ones. With list_held, its response then lists the held
+	// ones as failures. Otherwise it fails as a write of a held key does, with a BatchResponse detail if it has up to 1,000 failures.
+	ListHeld      bool `protobuf:"varint,3,opt,name=list_held,json=listHeld,proto3" json:"list_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +757,13 @@ func (x *BatchRequest) GetMutations() []*Mutation {
 func (x *BatchRequest) GetAtomic() bool {
 	if x != nil {
 		return x.Atomic
+	}
+	return false
+}
+
+func (x *BatchRequest) GetListHeld() bool {
+	if x != nil {
+		return x.ListHeld
 	}
 	return false
 }
@@ -1715,6 +1729,379 @@ func (x *ScanChangesResponse) GetClusterId() string {
 	return ""
 }
 
+// Hold covers one key, or every key under a prefix. A covered key can be created, and then neither overwritten nor deleted.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 256 bytes of printable text.
+	CaseId string `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// Exactly one is set. A prefix starts with a whole {tag}.
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Hold) GetCaseId() string {
+	if x != nil {
+		return x.CaseId
+	}
+	return ""
+}
+
+func (x *Hold) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Hold) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type AddHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 10,000, in up to 4 MiB.
+	Holds         []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHoldsRequest) Reset() {
+	*x = AddHoldsRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHoldsRequest) ProtoMessage() {}
+
+func (x *AddHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHoldsRequest.ProtoReflect.Descriptor instead.
+func (*AddHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AddHoldsRequest) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type AddHoldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHoldsResponse) Reset() {
+	*x = AddHoldsResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHoldsResponse) ProtoMessage() {}
+
+func (x *AddHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHoldsResponse.ProtoReflect.Descriptor instead.
+func (*AddHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{28}
+}
+
+type ListHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects every case.
+	CaseId string `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// The next_token of the previous page. Empty means the first hold.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListHoldsRequest) GetCaseId() string {
+	if x != nil {
+		return x.CaseId
+	}
+	return ""
+}
+
+func (x *ListHoldsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type ListHoldsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Holds     []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	NextToken string                 `protobuf:"bytes,2,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// Only this field ends the listing.
+	Done          bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetNextToken() string {
+	if x != nil {
+		return x.NextToken
+	}
+	return ""
+}
+
+func (x *ListHoldsResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+type RemoveHoldsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CaseId string                 `protobuf:"bytes,1,opt,name=case_id,json=caseId,proto3" json:"case_id,omitempty"`
+	// The next_token of the previous page. Empty means the first hold.
+	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHoldsRequest) Reset() {
+	*x = RemoveHoldsRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHoldsRequest) ProtoMessage() {}
+
+func (x *RemoveHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHoldsRequest.ProtoReflect.Descriptor instead.
+func (*RemoveHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RemoveHoldsRequest) GetCaseId() string {
+	if x != nil {
+		return x.CaseId
+	}
+	return ""
+}
+
+func (x *RemoveHoldsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type RemoveHoldsResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RemovedCount uint64                 `protobuf:"varint,1,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
+	NextToken    string                 `protobuf:"bytes,2,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// Only this field ends the removal.
+	Done          bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHoldsResponse) Reset() {
+	*x = RemoveHoldsResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHoldsResponse) ProtoMessage() {}
+
+func (x *RemoveHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHoldsResponse.ProtoReflect.Descriptor instead.
+func (*RemoveHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RemoveHoldsResponse) GetRemovedCount() uint64 {
+	if x != nil {
+		return x.RemovedCount
+	}
+	return 0
+}
+
+func (x *RemoveHoldsResponse) GetNextToken() string {
+	if x != nil {
+		return x.NextToken
+	}
+	return ""
+}
+
+func (x *RemoveHoldsResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 var File_telwick_v1_telwick_proto protoreflect.FileDescriptor
 
 const file_telwick_v1_telwick_proto_rawDesc = "" +
@@ -1769,10 +2156,11 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"check_only\x18\x06 \x01(\bR\tcheckOnly\x12\x15\n" +
 	"\x03add\x18\a \x01(\x12H\x01R\x03add\x88\x01\x01B\r\n" +
 	"\v_if_versionB\x06\n" +
-	"\x04_add\"Z\n" +
+	"\x04_add\"w\n" +
 	"\fBatchRequest\x122\n" +
 	"\tmutations\x18\x01 \x03(\v2\x14.telwick.v1.MutationR\tmutations\x12\x16\n" +
-	"\x06atomic\x18\x02 \x01(\bR\x06atomic\"\xae\x01\n" +
+	"\x06atomic\x18\x02 \x01(\bR\x06atomic\x12\x1b\n" +
+	"\tlist_held\x18\x03 \x01(\bR\blistHeld\"\xae\x01\n" +
 	"\rBatchResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12%\n" +
@@ -1845,12 +2233,36 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\t \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId*\x91\x01\n" +
+	" \x01(\tR\tclusterId\"I\n" +
+	"\x04Hold\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"9\n" +
+	"\x0fAddHoldsRequest\x12&\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.telwick.v1.HoldR\x05holds\"\x12\n" +
+	"\x10AddHoldsResponse\"A\n" +
+	"\x10ListHoldsRequest\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"n\n" +
+	"\x11ListHoldsResponse\x12&\n" +
+	"\x05holds\x18\x01 \x03(\v2\x10.telwick.v1.HoldR\x05holds\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x02 \x01(\tR\tnextToken\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\"C\n" +
+	"\x12RemoveHoldsRequest\x12\x17\n" +
+	"\acase_id\x18\x01 \x01(\tR\x06caseId\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"m\n" +
+	"\x13RemoveHoldsResponse\x12#\n" +
+	"\rremoved_count\x18\x01 \x01(\x04R\fremovedCount\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x02 \x01(\tR\tnextToken\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done*\xaa\x01\n" +
 	"\rFailureReason\x12\x1e\n" +
 	"\x1aFAILURE_REASON_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fFAILURE_REASON_CONDITION_FAILED\x10\x01\x12\x1e\n" +
 	"\x1aFAILURE_REASON_NOT_INTEGER\x10\x02\x12\x1b\n" +
-	"\x17FAILURE_REASON_OVERFLOW\x10\x032\xa2\x06\n" +
+	"\x17FAILURE_REASON_OVERFLOW\x10\x03\x12\x17\n" +
+	"\x13FAILURE_REASON_HELD\x10\x042\x83\b\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x12B\n" +
 	"\aGetMany\x12\x1a.telwick.v1.GetManyRequest\x1a\x1b.telwick.v1.GetManyResponse\x126\n" +
@@ -1863,7 +2275,10 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\tCreateCut\x12\x1c.telwick.v1.CreateCutRequest\x1a\x0f.telwick.v1.Cut\x128\n" +
 	"\bRenewCut\x12\x1b.telwick.v1.RenewCutRequest\x1a\x0f.telwick.v1.Cut\x12H\n" +
 	"\tDeleteCut\x12\x1c.telwick.v1.DeleteCutRequest\x1a\x1d.telwick.v1.DeleteCutResponse\x12E\n" +
-	"\bListCuts\x12\x1b.telwick.v1.ListCutsRequest\x1a\x1c.telwick.v1.ListCutsResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
+	"\bListCuts\x12\x1b.telwick.v1.ListCutsRequest\x1a\x1c.telwick.v1.ListCutsResponse\x12E\n" +
+	"\bAddHolds\x12\x1b.telwick.v1.AddHoldsRequest\x1a\x1c.telwick.v1.AddHoldsResponse\x12H\n" +
+	"\tListHolds\x12\x1c.telwick.v1.ListHoldsRequest\x1a\x1d.telwick.v1.ListHoldsResponse\x12N\n" +
+	"\vRemoveHolds\x12\x1e.telwick.v1.RemoveHoldsRequest\x1a\x1f.telwick.v1.RemoveHoldsResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
 
 var (
 	file_telwick_v1_telwick_proto_rawDescOnce sync.Once
@@ -1878,7 +2293,7 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 }
 
 var file_telwick_v1_telwick_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_telwick_v1_telwick_proto_goTypes = []any{
 	(FailureReason)(0),            // 0: telwick.v1.FailureReason
 	(*GetRequest)(nil),            // 1: telwick.v1.GetRequest
@@ -1907,8 +2322,15 @@ var file_telwick_v1_telwick_proto_goTypes = []any{
 	(*ListCutsResponse)(nil),      // 24: telwick.v1.ListCutsResponse
 	(*ScanChangesRequest)(nil),    // 25: telwick.v1.ScanChangesRequest
 	(*ScanChangesResponse)(nil),   // 26: telwick.v1.ScanChangesResponse
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*Hold)(nil),                  // 27: telwick.v1.Hold
+	(*AddHoldsRequest)(nil),       // 28: telwick.v1.AddHoldsRequest
+	(*AddHoldsResponse)(nil),      // 29: telwick.v1.AddHoldsResponse
+	(*ListHoldsRequest)(nil),      // 30: telwick.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 31: telwick.v1.ListHoldsResponse
+	(*RemoveHoldsRequest)(nil),    // 32: telwick.v1.RemoveHoldsRequest
+	(*RemoveHoldsResponse)(nil),   // 33: telwick.v1.RemoveHoldsResponse
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	15, // 0: telwick.v1.GetManyResponse.records:type_name -> telwick.v1.Record
@@ -1916,41 +2338,49 @@ var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	0,  // 2: telwick.v1.BatchResponse.failure_reasons:type_name -> telwick.v1.FailureReason
 	15, // 3: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
 	17, // 4: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
-	27, // 5: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
-	27, // 6: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
-	28, // 7: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
-	28, // 8: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
+	34, // 5: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
+	34, // 6: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
+	35, // 7: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
+	35, // 8: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
 	18, // 9: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
 	15, // 10: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	1,  // 11: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	3,  // 12: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
-	5,  // 13: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	7,  // 14: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	9,  // 15: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
-	12, // 16: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	14, // 17: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	25, // 18: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	19, // 19: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
-	20, // 20: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
-	21, // 21: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
-	23, // 22: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
-	2,  // 23: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	4,  // 24: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
-	6,  // 25: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	8,  // 26: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	10, // 27: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
-	13, // 28: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	16, // 29: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	26, // 30: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	18, // 31: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
-	18, // 32: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
-	22, // 33: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
-	24, // 34: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	27, // 11: telwick.v1.AddHoldsRequest.holds:type_name -> telwick.v1.Hold
+	27, // 12: telwick.v1.ListHoldsResponse.holds:type_name -> telwick.v1.Hold
+	1,  // 13: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	3,  // 14: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
+	5,  // 15: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	7,  // 16: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	9,  // 17: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
+	12, // 18: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	14, // 19: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	25, // 20: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	19, // 21: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
+	20, // 22: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
+	21, // 23: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
+	23, // 24: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
+	28, // 25: telwick.v1.KeyValue.AddHolds:input_type -> telwick.v1.AddHoldsRequest
+	30, // 26: telwick.v1.KeyValue.ListHolds:input_type -> telwick.v1.ListHoldsRequest
+	32, // 27: telwick.v1.KeyValue.RemoveHolds:input_type -> telwick.v1.RemoveHoldsRequest
+	2,  // 28: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	4,  // 29: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
+	6,  // 30: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	8,  // 31: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	10, // 32: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
+	13, // 33: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	16, // 34: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	26, // 35: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	18, // 36: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
+	18, // 37: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
+	22, // 38: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
+	24, // 39: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
+	29, // 40: telwick.v1.KeyValue.AddHolds:output_type -> telwick.v1.AddHoldsResponse
+	31, // 41: telwick.v1.KeyValue.ListHolds:output_type -> telwick.v1.ListHoldsResponse
+	33, // 42: telwick.v1.KeyValue.RemoveHolds:output_type -> telwick.v1.RemoveHoldsResponse
+	28, // [28:43] is the sub-list for method output_type
+	13, // [13:28] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -1967,7 +2397,7 @@ func file_telwick_v1_telwick_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

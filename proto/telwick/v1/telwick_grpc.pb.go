@@ -37,6 +37,9 @@ const (
 	KeyValue_RenewCut_FullMethodName     = "/telwick.v1.KeyValue/RenewCut"
 	KeyValue_DeleteCut_FullMethodName    = "/telwick.v1.KeyValue/DeleteCut"
 	KeyValue_ListCuts_FullMethodName     = "/telwick.v1.KeyValue/ListCuts"
+	KeyValue_AddHolds_FullMethodName     = "/telwick.v1.KeyValue/AddHolds"
+	KeyValue_ListHolds_FullMethodName    = "/telwick.v1.KeyValue/ListHolds"
+	KeyValue_RemoveHolds_FullMethodName  = "/telwick.v1.KeyValue/RemoveHolds"
 )
 
 // KeyValueClient is the client API for KeyValue service.
@@ -75,6 +78,13 @@ type KeyValueClient interface {
 	DeleteCut(ctx context.Context, in *DeleteCutRequest, opts ...grpc.CallOption) (*DeleteCutResponse, error)
 	// ListCuts returns the cuts, oldest first.
 	ListCuts(ctx context.Context, in *ListCutsRequest, opts ...grpc.CallOption) (*ListCutsResponse, error)
+	// AddHolds returns once the cluster enforces legal holds. It is not atomic, and can be repeated. A write that would then overwrite
+	// or delete a covered key fails with PERMISSION_DENIED, and a google.rpc.ErrorInfo detail whose reason is "held".
+	AddHolds(ctx context.Context, in *AddHoldsRequest, opts ...grpc.CallOption) (*AddHoldsResponse, error)
+	// ListHolds reads one page of holds.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
+	// RemoveHolds removes one page of the holds of a case. It needs the admin role, and can be repeated.
+	RemoveHolds(ctx context.Context, in *RemoveHoldsRequest, opts ...grpc.CallOption) (*RemoveHoldsResponse, error)
 }
 
 type keyValueClient struct {
@@ -205,6 +215,36 @@ func (c *keyValueClient) ListCuts(ctx context.Context, in *ListCutsRequest, opts
 	return out, nil
 }
 
+func (c *keyValueClient) AddHolds(ctx context.Context, in *AddHoldsRequest, opts ...grpc.CallOption) (*AddHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddHoldsResponse)
+	err := c.cc.Invoke(ctx, KeyValue_AddHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHoldsResponse)
+	err := c.cc.Invoke(ctx, KeyValue_ListHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) RemoveHolds(ctx context.Context, in *RemoveHoldsRequest, opts ...grpc.CallOption) (*RemoveHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveHoldsResponse)
+	err := c.cc.Invoke(ctx, KeyValue_RemoveHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeyValueServer is the server API for KeyValue service.
 // All implementations must embed UnimplementedKeyValueServer
 // for forward compatibility.
@@ -241,6 +281,13 @@ type KeyValueServer interface {
 	DeleteCut(context.Context, *DeleteCutRequest) (*DeleteCutResponse, error)
 	// ListCuts returns the cuts, oldest first.
 	ListCuts(context.Context, *ListCutsRequest) (*ListCutsResponse, error)
+	// AddHolds returns once the cluster enforces legal holds. It is not atomic, and can be repeated. A write that would then overwrite
+	// or delete a covered key fails with PERMISSION_DENIED, and a google.rpc.ErrorInfo detail whose reason is "held".
+	AddHolds(context.Context, *AddHoldsRequest) (*AddHoldsResponse, error)
+	// ListHolds reads one page of holds.
+	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	// RemoveHolds removes one page of the holds of a case. It needs the admin role, and can be repeated.
+	RemoveHolds(context.Context, *RemoveHoldsRequest) (*RemoveHoldsResponse, error)
 	mustEmbedUnimplementedKeyValueServer()
 }
 
@@ -286,6 +333,15 @@ func (UnimplementedKeyValueServer) DeleteCut(context.Context, *DeleteCutRequest)
 }
 func (UnimplementedKeyValueServer) ListCuts(context.Context, *ListCutsRequest) (*ListCutsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListCuts not implemented")
+}
+func (UnimplementedKeyValueServer) AddHolds(context.Context, *AddHoldsRequest) (*AddHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddHolds not implemented")
+}
+func (UnimplementedKeyValueServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
+}
+func (UnimplementedKeyValueServer) RemoveHolds(context.Context, *RemoveHoldsRequest) (*RemoveHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveHolds not implemented")
 }
 func (UnimplementedKeyValueServer) mustEmbedUnimplementedKeyValueServer() {}
 func (UnimplementedKeyValueServer) testEmbeddedByValue()                  {}
@@ -524,6 +580,60 @@ func _KeyValue_ListCuts_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyValue_AddHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).AddHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_AddHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).AddHolds(ctx, req.(*AddHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).ListHolds(ctx, req.(*ListHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_RemoveHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).RemoveHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_RemoveHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).RemoveHolds(ctx, req.(*RemoveHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // KeyValue_ServiceDesc is the grpc.ServiceDesc for KeyValue service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -578,6 +688,18 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListCuts",
 			Handler:    _KeyValue_ListCuts_Handler,
+		},
+		{
+			MethodName: "AddHolds",
+			Handler:    _KeyValue_AddHolds_Handler,
+		},
+		{
+			MethodName: "ListHolds",
+			Handler:    _KeyValue_ListHolds_Handler,
+		},
+		{
+			MethodName: "RemoveHolds",
+			Handler:    _KeyValue_RemoveHolds_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
