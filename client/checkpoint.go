@@ -14,9 +14,10 @@ import (
 type Checkpoint struct {
 	// ClusterID is the ID of the only cluster on which the scan can resume.
 	ClusterID string
-	// Interval, Prefix, KeysOnly, ValueDigests and Cut are the options that a resumed scan must repeat.
+	// Interval, Prefix, Contains, KeysOnly, ValueDigests and Cut are the options that a resumed scan must repeat.
 	Interval     position.Interval
 	Prefix       []byte
+	Contains     []byte
 	KeysOnly     bool
 	ValueDigests bool
 	Cut          string
@@ -36,7 +37,7 @@ func convertCheckpoint(inner *kvclient.Checkpoint) *Checkpoint {
 		return nil
 	}
 	return &Checkpoint{
-		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, KeysOnly: inner.KeysOnly,
+		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, Contains: inner.Contains, KeysOnly: inner.KeysOnly,
 		ValueDigests: inner.ValueDigests, Cut: inner.Cut, StartTime: inner.StartTime, Unread: inner.Unread,
 		issuedUnread: inner.IssuedUnread, unanswered: inner.Unanswered, watermarks: inner.Watermarks,
 	}
@@ -48,7 +49,7 @@ func (c *Checkpoint) convert() *kvclient.Checkpoint {
 		return nil
 	}
 	return &kvclient.Checkpoint{
-		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
+		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, Contains: c.Contains, KeysOnly: c.KeysOnly,
 		ValueDigests: c.ValueDigests, Cut: c.Cut, StartTime: c.StartTime, Unread: c.Unread, IssuedUnread: c.issuedUnread, Watermarks: c.watermarks,
 		Unanswered: c.unanswered,
 	}

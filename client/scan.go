@@ -19,6 +19,8 @@ type ScanOptions struct {
 	// StartKey, unless it is empty, starts the range at the position of that key, which may be absent. If Prefix
 	// contains a whole {tag}, StartKey must have the same one.
 	StartKey []byte
+	// Contains, unless it is empty, selects the records whose values contain it, byte for byte. It has at most 1,024 bytes.
+	Contains []byte
 	// KeysOnly omits values.
 	KeysOnly bool
 	// ValueDigests replaces each value of 32 bytes or more with its SHA-256, so that values can be
@@ -40,6 +42,7 @@ func (o *ScanOptions) convert() kvclient.ScanOptions {
 		Interval:     o.Interval,
 		Prefix:       o.Prefix,
 		StartKey:     o.StartKey,
+		Contains:     o.Contains,
 		KeysOnly:     o.KeysOnly,
 		ValueDigests: o.ValueDigests,
 		PageRecords:  o.PageRecords,

@@ -16,10 +16,10 @@ import (
 // DefaultMaxCheckpointAge keeps last night's checkpoint from passing for tonight's.
 const DefaultMaxCheckpointAge = 20 * time.Hour
 
-// A checkpoint of version 1 has no watermarks, and is otherwise equal. Only that of a cut has version 3,
-// so that an earlier release refuses it instead of resuming with the live records.
+// A checkpoint of version 1 has no watermarks, and is otherwise equal. Only one with Cut or Contains has version 3,
+// so that an earlier release refuses it instead of resuming with other records.
 const (
-	cutCheckpointFormatVersion = 3
+	maxCheckpointFormatVersion = 3
 	checkpointFormatVersion    = 2
 	minCheckpointFormatVersion = 1
 )
@@ -32,9 +32,10 @@ var ErrCheckpointMismatch = fmt.Errorf("%w: cannot resume from the checkpoint", 
 // of workers. Store it with encoding/json.
 type Checkpoint struct {
 	ClusterID string `json:"cluster_id"`
-	// Interval, Prefix, KeysOnly, ValueDigests and Cut are the options of the scan.
+	// Interval, Prefix, Contains, KeysOnly, ValueDigests and Cut are the options of the scan.
 	Interval     position.Interval `json:"interval"`
 	Prefix       []byte            `json:"prefix"`
+	Contains     []byte            `json:"contains,omitempty"`
 	KeysOnly     bool              `json:"keys_only"`
 	ValueDigests bool              `json:"value_digests,omitempty"`
 	Cut          string            `json:"cut,omitempty"`
@@ -67,6 +68,7 @@ func BuildCheckpoint(clusterID string, options ScanOptions) *Checkpoint {
 		ClusterID:    clusterID,
 		Interval:     options.getInterval(),
 		Prefix:       bytes.Clone(options.Prefix),
+		Contains:     bytes.Clone(options.Contains),
 		KeysOnly:     options.KeysOnly,
 		ValueDigests: options.ValueDigests,
 		Cut:          options.Cut,
@@ -97,6 +99,8 @@ func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time
 		return wrapf(ErrCheckpointMismatch, "it has the range %v, not %v", c.Interval, options.getInterval())
 	case !bytes.Equal(c.Prefix, options.Prefix):
 		return wrapf(ErrCheckpointMismatch, "it has the prefix %q, not %q", c.Prefix, options.Prefix)
+	case !bytes.Equal(c.Contains, options.Contains):
+		return wrapf(ErrCheckpointMismatch, "it selects the values that contain %q, not %q", c.Contains, options.Contains)
 	case c.KeysOnly != options.KeysOnly:
 		return wrapf(ErrCheckpointMismatch, "it has keys-only %t, not %t", c.KeysOnly, options.KeysOnly)
 	case c.ValueDigests != options.ValueDigests:
@@ -132,8 +136,8 @@ type storedCheckpoint struct {
 func (c Checkpoint) MarshalJSON() ([]byte, error) {
 	c.Unread = append([]position.Interval{}, c.Unread...)
 	stored := storedCheckpoint{FormatVersion: checkpointFormatVersion, checkpointFields: checkpointFields(c)}
-	if c.Cut != "" {
-		stored.FormatVersion = cutCheckpointFormatVersion
+	if c.Cut != "" || len(c.Contains) > 0 {
+		stored.FormatVersion = maxCheckpointFormatVersion
 	}
 	stored.Watermarks, stored.PackedHeads = c.Watermarks.SplitHeads()
 	return json.Marshal(stored)
@@ -146,9 +150,9 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return fmt.Errorf("%w: checkpoint: %w", ErrInvalidArgument, err)
 	}
-	if stored.FormatVersion < minCheckpointFormatVersion || stored.FormatVersion > cutCheckpointFormatVersion {
+	if stored.FormatVersion < minCheckpointFormatVersion || stored.FormatVersion > maxCheckpointFormatVersion {
 		return wrapf(ErrInvalidArgument, "checkpoint format version %d is not supported: expected %d to %d",
-			stored.FormatVersion, minCheckpointFormatVersion, cutCheckpointFormatVersion)
+			stored.FormatVersion, minCheckpointFormatVersion, maxCheckpointFormatVersion)
 	}
 	if stored.Unread == nil {
 		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)

@@ -8,6 +8,8 @@ const (
 	MaxKeySize = position.MaxKeySize
 	// MaxValueSize is the largest value, in bytes.
 	MaxValueSize = 1 << 20
+	// MaxContainsSize is the longest text that a scan searches values for, in bytes.
+	MaxContainsSize = 1 << 10
 	// MaxEncodedValueSize is the largest value that a write may hold as codes of a symbol table, in bytes.
 	MaxEncodedValueSize = 16 << 10
 	// MaxBatchMutations is the largest number of mutations in a user's batch.

@@ -24,5 +24,8 @@ func (h *PageHeader) ComputeChecksum(request *PageRequest, bodyChecksum []byte) 
 	if request.CutId != 0 {
 		claim = binary.LittleEndian.AppendUint64(append(claim, "cut"...), request.CutId)
 	}
+	if len(request.Contains) > 0 {
+		claim = append(append(claim, "contains"...), request.Contains...)
+	}
 	return xxh3.Hash(claim) | 1
 }

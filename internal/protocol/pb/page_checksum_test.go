@@ -14,3 +14,12 @@ func TestPageChecksumCoversTheCut(t *testing.T) {
 	}
 	require.Len(t, checksums, 3)
 }
+
+// Such a node also ignores the filter.
+func TestPageChecksumCoversTheFilter(t *testing.T) {
+	checksums := map[uint64]bool{}
+	for _, text := range []string{"", "a", "b", "ab"} {
+		checksums[(&PageHeader{}).ComputeChecksum(&PageRequest{Contains: []byte(text)}, nil)] = true
+	}
+	require.Len(t, checksums, 4)
+}

@@ -100,6 +100,8 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 		request.Prefix = []byte(value)
 	case "start_key":
 		request.StartKey = []byte(value)
+	case "contains":
+		request.Contains = []byte(value)
 	case "limit":
 		request.Limit, err = parseUpperBound(value)
 	case "max_bytes":
@@ -109,7 +111,7 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 	case "cut":
 		request.Cut, err = parseCutParameter(value)
 	default:
-		err = errors.New("expected token, end, segment, prefix, start_key, limit, max_bytes, keys_only or cut")
+		err = errors.New("expected token, end, segment, prefix, start_key, contains, limit, max_bytes, keys_only or cut")
 	}
 	return err
 }

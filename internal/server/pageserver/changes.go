@@ -49,8 +49,8 @@ func isTrusted(since *pb.ChangeRequest, clusterID string, current *pb.Watermark)
 func validateChangeRequest(request *pb.PageRequest) error {
 	switch proof := request.Changes.GetFallbackProof(); {
 	case request.Changes == nil:
-	case request.KeysOnly || request.ValueDigests:
-		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "a change page has whole values, so it excludes keys_only and value_digests")
+	case request.KeysOnly || request.ValueDigests || len(request.Contains) > 0:
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "a change page has every changed value whole, so it excludes keys_only, value_digests and contains")
 	case proof < uint32(page.ProofUnchangedKeys) || proof > uint32(page.ProofNone):
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "fallback_proof is %d; expected %d to %d", proof, page.ProofUnchangedKeys, page.ProofNone)
 	}

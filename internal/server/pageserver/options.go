@@ -18,7 +18,7 @@ func buildPageOptions(request *pb.PageRequest) storage.PageOptions {
 		}
 	}
 	return storage.PageOptions{
-		Prefix: request.Prefix, KeysOnly: request.KeysOnly, ValueDigests: request.ValueDigests, Verify: request.Verify,
+		Prefix: request.Prefix, Contains: request.Contains, KeysOnly: request.KeysOnly, ValueDigests: request.ValueDigests, Verify: request.Verify,
 		KnownCodes: knownCodes,
 		MaxRecords: int(request.MaxRecords), MaxBytes: int(request.MaxBytes),
 	}

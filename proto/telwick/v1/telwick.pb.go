@@ -855,6 +855,8 @@ type ScanRequest struct {
 	Limit    uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	KeysOnly bool   `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Unless it is empty, selects the records whose values contain it. At most 1,024 bytes.
+	Contains []byte `protobuf:"bytes,16,opt,name=contains,proto3" json:"contains,omitempty"`
 	// Starts the range at the position of this key, which may be absent. If prefix has a whole {tag}, it must have the same.
 	StartKey []byte `protobuf:"bytes,66,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The ID of the cut to read. Empty means the live records.
@@ -940,6 +942,13 @@ func (x *ScanRequest) GetKeysOnly() bool {
 		return x.KeysOnly
 	}
 	return false
+}
+
+func (x *ScanRequest) GetContains() []byte {
+	if x != nil {
+		return x.Contains
+	}
+	return nil
 }
 
 func (x *ScanRequest) GetStartKey() []byte {
@@ -2165,7 +2174,7 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12%\n" +
 	"\x0efailed_indexes\x18\x03 \x03(\rR\rfailedIndexes\x12B\n" +
-	"\x0ffailure_reasons\x18\x04 \x03(\x0e2\x19.telwick.v1.FailureReasonR\x0efailureReasons\"\xe6\x01\n" +
+	"\x0ffailure_reasons\x18\x04 \x03(\x0e2\x19.telwick.v1.FailureReasonR\x0efailureReasons\"\x82\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x18\n" +
@@ -2173,7 +2182,8 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
-	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1b\n" +
+	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1a\n" +
+	"\bcontains\x18\x10 \x01(\fR\bcontains\x12\x1b\n" +
 	"\tstart_key\x18B \x01(\fR\bstartKey\x12\x10\n" +
 	"\x03cut\x18A \x01(\tR\x03cut\"J\n" +
 	"\x06Record\x12\x10\n" +
