@@ -27,10 +27,10 @@ const maxScanCheckpointSize = 64 << 20
 
 type scanFlags struct {
 	scanjob.Options
-	parameters                                         scanrange.Parameters
-	prefix, startKey, format, location, checkpointPath string
-	fields                                             []string
-	countOnly                                          bool
+	parameters                                                   scanrange.Parameters
+	prefix, contains, startKey, format, location, checkpointPath string
+	fields                                                       []string
+	countOnly                                                    bool
 }
 
 func newScanCommand() *cobra.Command {
@@ -43,7 +43,7 @@ JSON Lines are in position order unless --workers is above 1. An Arrow stream is
 with --workers 1 or --limit. Its readers fail on it unless the scan has finished.
 
 After --limit records, the resume token is printed on standard error. Pass it as --token, with the
-same --end, --segment, --prefix and --cut. No token is printed if the range ended first.`,
+same --end, --segment, --prefix, --contains and --cut. No token is printed if the range ended first.`,
 		Args: cobra.NoArgs,
 	}
 	cluster, control := addClientFlags(command), addJobNameFlag(command)
@@ -82,6 +82,7 @@ func addScanFlags(command *cobra.Command) *scanFlags {
 	flags.StringVar(&scan.parameters.End, "end", "", "stop before this token")
 	flags.StringVar(&scan.parameters.Segment, "segment", "", "read only segment `I/N`: interval I of N equal hash intervals, counted from 0")
 	flags.StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
+	flags.StringVar(&scan.contains, "contains", "", "print only records whose value contains `TEXT`, byte for byte")
 	flags.Var((*cutIDValue)(&scan.Selection.Cut), "cut", "read the state of the cut `ID`, from telwick cut create")
 	flags.BoolVar(&scan.Selection.KeysOnly, "keys-only", false, "omit values")
 	flags.BoolVar(&scan.countOnly, "count", false, "print only the number of records")
@@ -115,6 +116,7 @@ func (f *scanFlags) complete(command *cobra.Command) (err error) {
 		}
 	}
 	f.parameters.Prefix, f.parameters.StartKey, f.Selection.Prefix = []byte(f.prefix), []byte(f.startKey), []byte(f.prefix)
+	f.Selection.Contains = []byte(f.contains)
 	unread, err := f.parameters.Resolve()
 	if err != nil {
 		return err

@@ -63,6 +63,7 @@ def test_values_that_are_binary_or_lack_a_field(client: telwick.Client, caplog: 
         {"key": b"\xff\x00"}
     ]
     assert telwick.scan_batches(prefix="absent").read_all().shape == (0, 3)
+    assert telwick.scan_batches(contains=b"\xfe").read_all()["key"].to_pylist() == [b"\xff\x00"]
 
     with caplog.at_level(logging.WARNING, "telwick"):
         table = telwick.scan_batches(fields={"a,b": "int64", "key": "string", "flag": "bool"}).read_all()

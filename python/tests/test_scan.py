@@ -36,6 +36,15 @@ def test_scan_returns_each_key_of_a_prefix(client: telwick.Client, prefix: bytes
     assert_each_record_once((record for page in pages for record in page.records), prefix)
 
 
+def test_contains_selects_values_and_outlasts_a_checkpoint(client: telwick.Client) -> None:
+    text = b"a +&\xff"
+    expected = {b"match%d" % index: b"before" + text + b"after" * index for index in range(40)}
+    client.write_batch(RECORDS | expected)
+    assert {record.key: record.value for record in client.scan(contains=text)} == expected
+    checkpoint = telwick.Checkpoint.from_json(client.start_scan(contains=text).to_json())
+    assert sorted(record.key for page in client.scan_pages(checkpoint, limit=3) for record in page.records) == sorted(expected)
+
+
 def count_listings(cluster: Cluster) -> int:
     texts = (urlopen(f"http://{endpoint.removeprefix('http://')}/metrics").read().decode() for endpoint in cluster.endpoints)
     return sum(int(count) for text in texts for count in re.findall(r"^telwick_listings_total (\d+)$", text, re.MULTILINE))

@@ -26,7 +26,7 @@ func TestContainsSelectsTheSameRecordsThroughEachInterface(t *testing.T) {
 			expected = append(expected, key)
 		}
 	}
-	require.Len(t, expected, 13)
+	require.Len(t, expected, 113)
 
 	var goKeys []string
 	for record, err := range c.newClient(t).Scan(t.Context(), client.ScanOptions{Prefix: []byte(prefix), Contains: []byte(text), PageRecords: 2}) {

@@ -99,6 +99,7 @@ func TestEveryKindOfBackupPrintsWhatItsClusterDid(t *testing.T) {
 	selections := []string{
 		"", "--count", "--keys-only", "--prefix added/", "--prefix {u1}/", "--prefix {absent}/ --segment 0/2", "--segment 1/3", "--limit 700",
 		"--limit 5 --prefix photo/ --token " + token, "--end " + token, "--token " + position.End().Token(),
+		"--contains 17", "--contains 17 --keys-only --limit 9", "--contains absent --count",
 	}
 	expected := map[string]jobtest.CommandResult{}
 	for _, selection := range selections {

@@ -44,7 +44,7 @@ func (s exportSource) ScanPages(ctx context.Context, options kvclient.ScanOption
 			}
 			previousKey = append(previousKey[:0], row.Key...)
 			examinedSize += len(row.Key) + len(row.Value) + recordOverhead
-			if bytes.HasPrefix(row.Key, options.Prefix) {
+			if bytes.HasPrefix(row.Key, options.Prefix) && bytes.Contains(row.Value, options.Contains) {
 				offset := len(content)
 				content = append(append(content, row.Key...), row.Value...)
 				records = append(records, kvclient.Record{Key: content[offset:][:len(row.Key)], Value: content[offset+len(row.Key):], Version: row.Version})

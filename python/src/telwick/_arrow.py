@@ -13,6 +13,7 @@ from contextlib import ExitStack
 from typing import IO, TYPE_CHECKING
 
 from ._cut import Cut, get_cut_id
+from ._encoding import encode_contains, encode_key
 from ._errors import Error, IncompleteScanError
 
 if TYPE_CHECKING:
@@ -28,6 +29,7 @@ def scan_batches(
     *,
     export: str | os.PathLike[str] | None = None,
     prefix: bytes | str = b"",
+    contains: bytes | str = b"",
     fields: Sequence[str] | Mapping[str, str] | None = None,
     keys_only: bool = False,
     segment: tuple[int, int] | None = None,
@@ -40,6 +42,7 @@ def scan_batches(
     """Start an unordered scan of a cluster or of an export, with the columns key, value and version.
 
     endpoints are the --listen addresses of any nodes, not their HTTP addresses, and default to TELWICK_ENDPOINTS.
+    contains selects the records whose values contain it.
     fields replaces value by top-level JSON fields. It holds names, or maps them to string, json, int64, uint64, float64 or bool.
     segment is (index, count). checkpoint is from BatchScan.get_checkpoint of a scan with the same selection.
     arguments are further flags of `telwick scan`, such as ["--max-rate", "50000"].
@@ -51,7 +54,8 @@ def scan_batches(
     flags = {
         "endpoints": endpoints if endpoints is None or isinstance(endpoints, str) else ",".join(endpoints),
         "from": export,
-        "prefix": (prefix.encode() if isinstance(prefix, str) else prefix) or None,
+        "prefix": encode_key(prefix) or None,
+        "contains": encode_contains(contains) or None,
         "fields": None if fields is None else ",".join('"' + field.replace('"', '""') + '"' for field in fields),
         "keys-only": "true" if keys_only else None,
         "segment": None if segment is None else "{:d}/{:d}".format(*segment),

@@ -34,6 +34,7 @@ class Checkpoint:
     range_histories: tuple[RangeHistory, ...] = ()
     late_histories: dict[int, tuple[RangeHistory, ...]] = field(default_factory=dict)
     cut_id: str = ""
+    contains: bytes = b""
 
     def __setstate__(self, state: dict[str, object]) -> None:
         self.__dict__.update({"histories": {}, "late_histories": {}} | state)  # A pickle of the previous release has neither.
@@ -85,6 +86,7 @@ class Checkpoint:
             **({"histories": self.histories} if self.histories else {}),
             **({"range_histories": self.range_histories} if self.range_histories else {}),
             **({"late_histories": self.late_histories} if self.late_histories else {}),
+            **({"contains_hex": self.contains.hex()} if self.contains else {}),
             **({"cut": self.cut_id} if self.cut_id else {}),
         }
         return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
@@ -112,6 +114,7 @@ class Checkpoint:
                 range_histories,
                 late_histories,
                 fields.get("cut", ""),
+                bytes.fromhex(fields.get("contains_hex", "")),
             )
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise ValueError(f"invalid checkpoint: {error!r}") from error

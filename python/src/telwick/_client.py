@@ -7,7 +7,7 @@ from urllib.parse import quote
 from ._batch import BatchResult, Mutations, send_batch
 from ._checkpoint import Checkpoint
 from ._cut import Cut, build_create_request, build_delete_request, build_renew_request, get_cut_id, parse_cuts
-from ._encoding import encode_key, encode_text, encode_value
+from ._encoding import encode_contains, encode_key, encode_text, encode_value
 from ._errors import Error, OutcomeUnknownError
 from ._http import Request
 from ._keys import delete_prefix, fetch_records
@@ -125,13 +125,20 @@ class Client:
         return parse_cuts(self._transport.send_with_retries(Request("GET", "/v1/cuts")).body)
 
     def scan(
-        self, prefix: bytes | str = b"", *, keys_only: bool = False, cut: Cut | str | None = None, start_key: bytes | str = b""
+        self,
+        prefix: bytes | str = b"",
+        *,
+        contains: bytes | str = b"",
+        keys_only: bool = False,
+        cut: Cut | str | None = None,
+        start_key: bytes | str = b"",
     ) -> Generator[Record, None, None]:
         """Yield the records whose keys start with prefix: in key order if it has a whole {tag}, otherwise unordered.
 
+        contains selects the records whose values contain it.
         start_key omits the records before its position. It is a whole key, which may be absent.
         """
-        checkpoint = self.start_scan(prefix, segment_count=_DEFAULT_WORKER_COUNT, cut=cut)
+        checkpoint = self.start_scan(prefix, contains=contains, segment_count=_DEFAULT_WORKER_COUNT, cut=cut)
         requests = [replace(request, start_key=encode_key(start_key)) for request in _build_requests(checkpoint, None, keys_only)]
         for page in self._scanner.read_pages(requests, _DEFAULT_WORKER_COUNT):
             yield from page.records
@@ -150,7 +157,12 @@ class Client:
         return self._scanner.read_listing(replace(request, start_key=encode_key(start_key)), limit)
 
     def start_scan(
-        self, prefix: bytes | str = b"", *, segment_count: int = _DEFAULT_SEGMENT_COUNT, cut: Cut | str | None = None
+        self,
+        prefix: bytes | str = b"",
+        *,
+        contains: bytes | str = b"",
+        segment_count: int = _DEFAULT_SEGMENT_COUNT,
+        cut: Cut | str | None = None,
     ) -> Checkpoint:
         """Return the checkpoint of a scan that has read nothing. A prefix with a whole {tag} gets one segment.
 
@@ -158,14 +170,14 @@ class Client:
         """
         if segment_count < 1:
             raise ValueError(f"segment_count is {segment_count}: expected at least 1")
-        prefix = encode_key(prefix)
+        prefix, contains = encode_key(prefix), encode_contains(contains)
         if find_tag(prefix):
             segment_count = 1
         cut_id = "" if cut is None else get_cut_id(cut)
         recoveries, histories = ((), ()) if cut_id else self._scanner.fetch_histories(prefix)
         cluster_id = self._transport.get_cluster_id(self._transport.start_call())
         tokens = dict.fromkeys(range(segment_count), "")
-        return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, {}, histories, cut_id=cut_id)
+        return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, {}, histories, cut_id=cut_id, contains=contains)
 
     def scan_pages(
         self,
@@ -199,6 +211,7 @@ def _build_requests(checkpoint: Checkpoint, limit: int | None, keys_only: bool) 
             segment.histories[index],
             segment.range_histories + segment.late_histories.get(index, ()),
             checkpoint.cut_id,
+            contains=checkpoint.contains,
         )
         for index, segment in checkpoint.split_segments().items()
     ]

@@ -2,7 +2,7 @@
 
 import base64
 
-from ._limits import MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
+from ._limits import MAX_CONTAINS_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
 
 
 def encode_text(content: bytes | str) -> bytes:
@@ -24,3 +24,9 @@ def encode_value(value: bytes | str) -> bytes:
 
 def encode_base64(content: bytes) -> str:
     return base64.b64encode(content).decode()
+
+
+def encode_contains(text: bytes | str) -> bytes:
+    encoded = encode_text(text)
+    check_limit("size of contains", len(encoded), MAX_CONTAINS_SIZE)
+    return encoded

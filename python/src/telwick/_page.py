@@ -93,6 +93,7 @@ class PageRequest:
     cut_id: str = ""
     owner_address: str = ""
     start_key: bytes = b""
+    contains: bytes = b""
 
     def continue_after(self, page: Page) -> "PageRequest":
         return replace(self, token=page.next_token, history=page.history, owner_address=page.next_address)
@@ -108,6 +109,7 @@ class PageRequest:
             "limit": "" if self.limit is None else self.limit,
             "keys_only": "true" if self.keys_only else "",
             **({"cut": self.cut_id} if self.cut_id else {}),
+            **({"contains": self.contains} if self.contains else {}),
             **({"start_key": self.start_key} if self.start_key else {}),
         }
         return "/v1/scan?" + urlencode(parameters)
