@@ -81,7 +81,7 @@ func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
 func (c *Config) addScanFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.JobCount, "jobs", 40, "concurrent scans of the whole keyspace")
 	flags.IntVar(&c.WorkersPerJob, "workers-per-job", 0, "parallel workers of each job; 0 means the client's default")
-	flags.StringVar(&c.ScanInterface, "scan-interface", workload.InterfaceGo, "interface of the jobs: go, grpc or http; or changes, for change scans")
+	flags.StringVar(&c.ScanInterface, "scan-interface", workload.InterfaceGo, "interface of the jobs: go, grpc or http; gateway, for gRPC to a local gateway; or changes, for change scans")
 	flags.StringVar(&c.ScanCompression, "scan-compression", "", "encoding that gRPC and HTTP jobs request: gzip or zstd (default: none)")
 	flags.IntVar(&c.PageRecords, "page-records", 0, "most records in a page; 0 lets the server choose")
 	flags.IntVar(&c.PageBytes, "page-bytes", 0, "most key and value bytes in a page; 0 lets the server choose")

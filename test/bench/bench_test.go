@@ -23,6 +23,7 @@ func TestBench(t *testing.T) {
 	t.Run("workers on an existing cluster", func(t *testing.T) { testExistingCluster(t, binary) })
 	t.Run("single pass", func(t *testing.T) { testSinglePass(t, binary) })
 	t.Run("reused store", func(t *testing.T) { testReusedStore(t, binary) })
+	t.Run("links with gateway", func(t *testing.T) { testLinks(t, binary, "gateway") })
 	for _, name := range []string{"go", "grpc", "http"} {
 		t.Run("links with "+name, func(t *testing.T) { testLinks(t, binary, name) })
 		t.Run("listings with "+name, func(t *testing.T) { testListings(t, binary, name) })

@@ -53,6 +53,7 @@ type store struct {
 	readers          []pageReader
 	readersByAddress map[string]pageReader
 	timeout          time.Duration
+	hasLocalGateway  bool
 
 	requestCount, pageCount, receivedSize atomic.Uint64
 }
@@ -75,6 +76,9 @@ func Open(ctx context.Context, config kvclient.Config, options workload.StoreOpt
 }
 
 func (s *store) connect(ctx context.Context, config kvclient.Config, options workload.StoreOptions) error {
+	if options.ScanInterface == workload.InterfaceGateway {
+		return s.startLocalGateway(ctx)
+	}
 	operator := admin.New(admin.Config{Endpoints: config.Endpoints, ClusterID: config.ClusterID, TLS: config.TLS, Timeout: config.Timeout})
 	defer operator.Close()
 	status, err := operator.GetStatus(ctx)
@@ -119,15 +123,18 @@ func (c countingConn) Read(buffer []byte) (int, error) {
 }
 
 func (s *store) Stats() kvclient.Stats {
+	if s.hasLocalGateway {
+		return s.Client.Stats()
+	}
 	return kvclient.Stats{PageRequests: s.requestCount.Load(), Pages: s.pageCount.Load(), PageWireBytes: s.receivedSize.Load()}
 }
 
 func (s *store) Close() error {
-	err := s.Client.Close()
+	var err error
 	for _, reader := range s.readers {
 		err = errors.Join(err, reader.Close())
 	}
-	return err
+	return errors.Join(err, s.Client.Close())
 }
 
 // ScanParallel honours the interval, the page limits, the worker count and the rate of options.

@@ -25,6 +25,8 @@ const (
 	InterfaceGo   = "go"
 	InterfaceGRPC = "grpc"
 	InterfaceHTTP = "http"
+	// InterfaceGateway is gRPC to a standalone gateway beside each job.
+	InterfaceGateway = "gateway"
 	// InterfaceChanges is the Go client, with change scans after the first pass.
 	InterfaceChanges = "changes"
 )
