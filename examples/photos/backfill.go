@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,9 +16,9 @@ const batchSize = 1000
 // backfill rewrites the photos below a schema while users change them. It needs no checkpoint to be
 // correct: another run skips the photos that are done.
 type backfill struct {
-	store                       *client.Client
-	schema                      int
-	writtenCount, conflictCount atomic.Int64
+	store                                  *client.Client
+	schema                                 int
+	writtenCount, conflictCount, heldCount atomic.Int64
 }
 
 func (b *backfill) run(ctx context.Context, maxRate float64) error {
@@ -46,15 +47,19 @@ func (b *backfill) rewriteRecords(ctx context.Context, records []client.Record) 
 			return err
 		}
 		result, err := b.store.Batch(ctx, mutations)
-		if err != nil {
+		if err != nil && (!errors.Is(err, client.ErrHeld) || errors.Is(err, client.ErrOutcomeUnknown)) {
 			return err
 		}
 		b.writtenCount.Add(int64(len(mutations) - len(result.Failures)))
-		b.conflictCount.Add(int64(len(result.Failures)))
 		var keys [][]byte
 		for _, failure := range result.Failures {
-			keys = append(keys, mutations[failure.Index].Key)
+			if errors.Is(failure.Err, client.ErrHeld) {
+				b.heldCount.Add(1) // A photo under a legal hold keeps its schema.
+			} else {
+				keys = append(keys, mutations[failure.Index].Key)
+			}
 		}
+		b.conflictCount.Add(int64(len(keys)))
 		current, err := b.store.GetMany(ctx, keys)
 		if err != nil {
 			return err

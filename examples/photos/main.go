@@ -57,7 +57,7 @@ func runCommand(ctx context.Context, command string, arguments []string) error {
 	case "backfill":
 		job := &backfill{store: store, schema: *schema}
 		err := job.run(ctx, *rate)
-		fmt.Printf("rewrote %d photos after %d conflicts\n", job.writtenCount.Load(), job.conflictCount.Load())
+		fmt.Printf("rewrote %d photos after %d conflicts, and skipped %d held ones\n", job.writtenCount.Load(), job.conflictCount.Load(), job.heldCount.Load())
 		return err
 	case "list":
 		photos, err := library{store}.listPhotos(ctx, *user, *until, listingSize)

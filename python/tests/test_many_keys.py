@@ -1,9 +1,12 @@
+import json
+import re
 from pathlib import Path
 
 import pytest
 
 import telwick
-from local_cluster import Cluster, make_records, run_command
+from local_cluster import REPOSITORY, Cluster, make_records, run_command
+from telwick._batch import Mutations
 
 
 def test_get_many_keeps_the_order_and_marks_absent_keys(client: telwick.Client) -> None:
@@ -65,3 +68,21 @@ def test_delete_prefix_skips_held_keys(client: telwick.Client, cluster: Cluster,
         assert [record.key for record in client.scan("{u7}/")] == [b"{u7}/held"]
     finally:
         run_command(binary, "hold", "remove", "--case", "17", "--endpoints", cluster.peer_addresses[0])
+
+
+def test_backfill_guide_keeps_concurrent_edits(client: telwick.Client, cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    program = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/backfill.md").read_text(), re.DOTALL)[0]
+    write_batch, changes = telwick.Client.write_batch, {b"{u0}/photo/1": None, b"{u1}/photo/1": '{"title": "edited"}'}
+
+    def write_after_changes(self: telwick.Client, mutations: Mutations) -> telwick.BatchResult:
+
+        keys = {mutation.key for mutation in mutations if isinstance(mutation, telwick.Mutation)}
+        write_batch(client, [(key, changes.pop(key)) for key in list(changes) if key in keys])
+        return write_batch(self, mutations)
+
+    monkeypatch.setattr(telwick.Client, "write_batch", write_after_changes)
+    exec(program.replace('"127.0.0.1:7500"', repr(cluster.endpoints)), {})
+    assert {record.key: json.loads(record.value) for record in client.scan()} == {
+        b"{u1}/photo/1": {"title": "edited", "schema": 2},
+        b"{u2}/photo/1": {"title": "harbour", "schema": 2},
+    }

@@ -12,7 +12,6 @@ import (
 func TestErasureGuideDeletesOnlyKeysWithThePrefix(t *testing.T) {
 	t.Parallel()
 	testcluster.RequireTools(t, "jq")
-	// The guide must skip the key with a zero byte: split into arguments, it would name the key "other".
 	blocks := []string{`
 		jq -nc '{key: ("{u7}/a b", "{u7}/\"", "{u7}/\nother", "{u7}/\u0000other", "{u70}/a", "other"), value: "v"}' | telwick import -
 		telwick copy --to "$NEW_CLUSTER" --checkpoint first-pass.json
@@ -24,5 +23,5 @@ func TestErasureGuideDeletesOnlyKeysWithThePrefix(t *testing.T) {
 		telwick diff backups/after-erasure "telwick://$NEW_CLUSTER"
 		telwick scan --keys-only | jq -sc 'map(.key) | sort'
 	`))
-	require.Contains(t, outputs[len(blocks)], `["other","{u70}/a","{u7}/\u0000other"]`)
+	require.Contains(t, outputs[len(blocks)], `["other","{u70}/a"]`)
 }

@@ -26,7 +26,7 @@ func TestGuides(t *testing.T) {
 	t.Parallel()
 	for guide, tools := range map[string][]string{
 		"backup.md": nil, "continuous-backup.md": nil, "import.md": nil, "audit.md": nil, "accidental-delete.md": nil,
-		"copy.md": {"jq"}, "key-design.md": {"jq"}, "encryption.md": {"age", "age-keygen", "jq"},
+		"copy.md": {"jq"}, "key-design.md": {"jq"}, "fail-back.md": {"jq"}, "encryption.md": {"age", "age-keygen", "jq"},
 	} {
 		t.Run(guide, func(t *testing.T) {
 			testcluster.RequireTools(t, tools...)

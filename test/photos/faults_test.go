@@ -147,3 +147,10 @@ func TestCheckNoticesAnExportThatIsNoCut(t *testing.T) {
 	s.restoreBackup(t, location)
 	require.Contains(t, s.runProgram(t, 1, "check").Stderr, "has a login, but does not exist")
 }
+
+func TestBackfillSkipsHeldPhotos(t *testing.T) {
+	t.Parallel()
+	s := startService(t, 3, 1, 4, 5)
+	s.Run(t, 0, "hold", "add", "--case", "17", "--prefix", "{u1}/photo/")
+	require.Equal(t, "rewrote 15 photos after 0 conflicts, and skipped 5 held ones\n", s.runProgram(t, 0, "backfill").Stdout)
+}
