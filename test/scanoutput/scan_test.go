@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,8 @@ import (
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
+
+var tokenPattern = regexp.MustCompile(`(?m)^t1\.\S+$`)
 
 func TestMain(m *testing.M) { jobtest.Main(m) }
 
@@ -116,7 +119,16 @@ func TestEveryKindOfBackupPrintsWhatItsClusterDid(t *testing.T) {
 		for _, selection := range selections {
 			actual := cluster.Run(t, 0, slices.Concat(strings.Fields("scan "+selection), source)...)
 			assert.True(t, expected[selection].Stdout == actual.Stdout, "%v %s", source, selection)
-			assert.Contains(t, actual.Stderr, expected[selection].Stderr)
+			// A token also depends on the unselected rows after the last record, so two are equal if the same records follow.
+			readRest := func(result jobtest.CommandResult) string {
+				token := tokenPattern.FindString(result.Stderr)
+				if token == "" {
+					return "no token"
+				}
+				filters, _, _ := strings.Cut(selection, " --token")
+				return cluster.Run(t, 0, slices.Concat(strings.Fields("scan "+filters+" --token "+token), source)...).Stdout
+			}
+			assert.True(t, readRest(expected[selection]) == readRest(actual), "the token of %v %s", source, selection)
 		}
 		jobtest.AssertSameRecords(t, records, readWithResumes(t, cluster, source...))
 	}
