@@ -1,0 +1,42 @@
+# Huge pages for the heap
+
+## Problem
+
+The [profile of a write](where-the-write-time-goes.md) is flat: no function of ours takes 2%. A node at a night's rate runs for about 130 µs at a time, and finds its caches and address translations cold each time.
+So only a change that makes every miss cheaper can gain much. Besides, the kernel frees a killed node's heap [before it closes its sockets](returning-node-latency.md#the-kernel-hides-the-crash).
+
+[An earlier trial](night-cost.md) had set huge pages to `always` for the whole machine, and had found 2% and a higher p99. User code was then 45% of the time, and is now 72%.
+
+## Method
+
+A shared machine's speed varied by 50% between runs. So the three nodes of one `night` cluster ran different builds at the same time, without splits, and then changed positions.
+Cells are a node's CPU time in ms a second. Equal builds differed by up to 5%.
+
+| Prototype | Unchanged | Changed |
+| --- | --- | --- |
+| The heap is collapsed into huge pages every second | 228; 210 | 217; 204 |
+| The executable too, most of which the kernel had already mapped so | 228; 210 | 221; 194 |
+| A profile-guided build, which takes 106 s on 4 CPUs | 195; 265 | 190; 273 |
+| That, with the collapsed heap | 195; 265 | 180; 250 |
+
+## Decision
+
+The runtime maps its heap in steps, and each new mapping drops any advice for those addresses. Three ways around that:
+
+| Option | Verdict |
+| --- | --- |
+| Advise the heap after each collection | The kernel then converts 16 MiB every 10 s |
+| Collapse it after each collection | Each step copies 2 MiB while it blocks that range |
+| **Grow the heap once at the start, untouched, advise it and free it** | Chosen. The advice outlasts the runtime's release of the pages. The range is half of the runtime's limit, which bounds what partly used huge pages waste |
+
+Alternately on an idle 32-vCPU EPYC guest, `night` for 14 s:
+
+| | Small pages | Huge pages | Huge pages, and a period of 6.6 ms instead of 4.9 |
+| --- | --- | --- | --- |
+| Thousand records per server CPU-second | 256; 349 | **273; 375** | 279; 369 |
+| Worst node's write p99, ms | 7.7; 7.1 | 7.8; 7.2 | 9.5; 8.8 |
+
+I had calculated 7% for the longer period, and it gained nothing.
+
+A fault now clears 2 MiB at once. In one of two quiet runs of `dense`, rounds with a page fault took 6 ms a second instead of 1, on a fresh guest whose host had yet to back that memory.
+A machine with fragmented memory, where a fault can wait for compaction, was not measured.
