@@ -13,7 +13,7 @@ import (
 // The request is never merged, divided or partly resent. Every attempt goes to the owner of the first key, which after a
 // split still has the result of an earlier attempt.
 func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult, error) {
-	operations, err := newOperations(mutations, isBulkBatch(mutations))
+	operations, err := newOperations(mutations, sumMutationSizes(mutations) >= minBulkSize)
 	if err != nil || len(operations) == 0 {
 		return BatchResult{}, err
 	}

@@ -11,6 +11,17 @@ import (
 // ReadsRecord reports whether applying the mutation depends on the stored record of its key.
 func (m *Mutation) ReadsRecord() bool { return m.Condition != Condition_CONDITION_NONE || m.Add != nil }
 
+// minReadWorkSize is the size of a put that delays other writes about as long as reading one record does.
+const minReadWorkSize = 1 << 10
+
+// ComputeReadSurcharge returns the bytes that the mutation counts for in a bulk write, beyond its key and value.
+func (m *Mutation) ComputeReadSurcharge() int {
+	if !m.ReadsRecord() {
+		return 0
+	}
+	return max(minReadWorkSize-len(m.Key)-m.GetValueSize(), 0)
+}
+
 // NeedsLevel2 reports whether a replica of release 0.3.0 would apply the request, even with plain values, as another one.
 func (r *WriteRequest) NeedsLevel2() bool {
 	return r.IsAtomic || r.HoldChange != nil || slices.ContainsFunc(r.Mutations, func(mutation *Mutation) bool { return mutation.Add != nil })

@@ -51,11 +51,15 @@ func (q *bulkQueue) getAdmissionTime(decision writepolicy.Decision, now time.Tim
 // admitFirst returns the first waiting write, which counts as admitted until its reply.
 func (q *bulkQueue) admitFirst(decision writepolicy.Decision, now time.Time) *group.Write {
 	write := q.takeFirst()
-	q.bucket.Take(now, int(float64(write.Size)/decision.BulkBytesPerSecond*float64(time.Second)))
-	q.admittedSize.Add(int64(write.Size))
+	size := write.Size
+	for _, mutation := range write.Request.GetMutations() {
+		size += mutation.ComputeReadSurcharge()
+	}
+	q.bucket.Take(now, int(float64(size)/decision.BulkBytesPerSecond*float64(time.Second)))
+	q.admittedSize.Add(int64(size))
 	reply := write.Reply
 	write.Reply = func(response *pb.WriteResponse, err error) {
-		q.admittedSize.Add(-int64(write.Size))
+		q.admittedSize.Add(-int64(size))
 		reply(response, err)
 	}
 	return write
