@@ -194,7 +194,9 @@ func (e *Engine) OpenView(span Span) (*View, error) { return e.reader.openView(s
 
 // Get returns a copy of the value of a record, and its version. The version is 0 if it is absent.
 func (e *Engine) Get(keyspace Keyspace, hash uint64, key []byte) (value []byte, version uint64, err error) {
-	version, err = e.reader.findRecord(keyspace, hash, key, &value)
+	var finder blockfile.Finder
+	defer finder.Release()
+	version, err = e.reader.findRecord(&finder, keyspace, hash, key, &value)
 	if version == 0 {
 		value = nil
 	}

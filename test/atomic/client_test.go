@@ -148,3 +148,24 @@ func commitOne(c testCluster, mutation kvclient.Mutation) (kvclient.BatchResult,
 func batchOne(c testCluster, mutation kvclient.Mutation) (kvclient.BatchResult, error) {
 	return c.Store.Batch(c.Context(), []kvclient.Mutation{mutation})
 }
+
+// The records are small, and so far below the size of a bulk write.
+func TestManyConditionsAreBulkWorkInSmallRequests(t *testing.T) {
+	runCluster(t, func(c testCluster) {
+		countBulkRequests := func(write writeFunc, mutationCount int, isConditional bool) (count int) {
+			mutations := make([]kvclient.Mutation, mutationCount)
+			for i := range mutations {
+				mutations[i] = kvclient.Mutation{Key: fmt.Append(nil, "{u}/", i), Delete: true, IfAbsent: isConditional}
+			}
+			earlierCount := c.SumMetric("telwick_bulk_writes_total")
+			_, err := write(c.Store, c.Context(), mutations)
+			require.NoError(c, err)
+			return int(c.SumMetric("telwick_bulk_writes_total") - earlierCount)
+		}
+		require.Zero(c, countBulkRequests((*kvclient.Client).Batch, 480, false))
+		require.Zero(c, countBulkRequests((*kvclient.Client).Batch, 31, true))
+		require.Zero(c, countBulkRequests((*kvclient.Client).Commit, 480, true))
+		require.Equal(c, 1, countBulkRequests((*kvclient.Client).Batch, 32, true))
+		require.Equal(c, 10, countBulkRequests((*kvclient.Client).Batch, 480, true))
+	})
+}

@@ -3,10 +3,7 @@ package encoding
 import (
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,27 +67,14 @@ func (c *testCluster) putRecords(count int) {
 	}
 }
 
-// sumMetric adds the values of the running nodes.
-func (c *testCluster) sumMetric(name string) (sum float64) {
-	for _, node := range c.Nodes {
-		_, metrics := c.Send(node, http.MethodGet, "/metrics")
-		if _, rest, isFound := strings.Cut(metrics, "\n"+name+" "); isFound {
-			value, err := strconv.ParseFloat(rest[:strings.IndexByte(rest, '\n')], 64)
-			require.NoError(c, err)
-			sum += value
-		}
-	}
-	return sum
-}
-
 // writeUntilEncoded writes until many writes in a row enter the logs with encoded values.
 func (c *testCluster) writeUntilEncoded() {
 	c.WaitUntil("every write stays encoded", func() bool {
 		const writeCount = 40
 		time.Sleep(time.Second)
-		earlierCount := c.sumMetric(keptWrites)
+		earlierCount := c.SumMetric(keptWrites)
 		c.putRecords(writeCount)
-		return c.sumMetric(keptWrites) >= earlierCount+writeCount
+		return c.SumMetric(keptWrites) >= earlierCount+writeCount
 	})
 }
 
@@ -115,7 +99,7 @@ func (c *testCluster) requireRecords() {
 	checks, err := c.Admin.CheckCluster(c.Context(), nil)
 	require.NoError(c, err)
 	require.Empty(c, checks.Differences)
-	require.Zero(c, c.sumMetric("telwick_replicas_damaged_total"))
+	require.Zero(c, c.SumMetric("telwick_replicas_damaged_total"))
 }
 
 func (c *testCluster) newPool() *wire.Pool {

@@ -73,9 +73,9 @@ func TestSalvageWithoutALoggedTableUsesBlockFilesOrReportsTheLoss(t *testing.T) 
 			time.Sleep(5 * time.Second)
 		}
 		const key = "photo1"
-		earlierCount := c.sumMetric(keptWrites)
+		earlierCount := c.SumMetric(keptWrites)
 		c.put(key, c.expected["photo2"])
-		require.Equal(c, earlierCount+1, c.sumMetric(keptWrites))
+		require.Equal(c, earlierCount+1, c.SumMetric(keptWrites))
 		time.Sleep(time.Second)
 		require.NoError(c, node.Stop())
 

@@ -92,8 +92,8 @@ func TestClientFollowsARenewalOfItsTable(t *testing.T) {
 		require.Equal(c, first.ID(), renewed.ID())
 		require.NotContains(c, string(renewed.Encoded), namePart)
 
-		earlierCount := c.sumMetric(keptWrites)
+		earlierCount := c.SumMetric(keptWrites)
 		c.put("photo1", formatPhoto(1)+name)
-		require.Equal(c, earlierCount+1, c.sumMetric(keptWrites))
+		require.Equal(c, earlierCount+1, c.SumMetric(keptWrites))
 	})
 }

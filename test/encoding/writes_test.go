@@ -33,9 +33,9 @@ func TestLogHoldsTheCodesOfEveryValueThatShrinks(t *testing.T) {
 			{formatPhoto(1 << 40), true}, {longValue[1 : 1+limits.MaxEncodedValueSize], true}, {longValue[:limits.MaxEncodedValueSize+1], false},
 			{longValue[:limits.MaxValueSize], false}, {string(incompressible), false}, {"tiny value", false}, {"", false},
 		} {
-			earlierCount := c.sumMetric(keptWrites)
+			earlierCount := c.SumMetric(keptWrites)
 			c.put(fmt.Sprint("photo of size ", i), test.value)
-			require.Equal(c, test.isEncoded, c.sumMetric(keptWrites) > earlierCount, "value of %d bytes", len(test.value))
+			require.Equal(c, test.isEncoded, c.SumMetric(keptWrites) > earlierCount, "value of %d bytes", len(test.value))
 			if i == 0 {
 				require.Empty(c, c.findFilesWith("/data", test.value))
 			}
@@ -47,10 +47,10 @@ func TestLogHoldsTheCodesOfEveryValueThatShrinks(t *testing.T) {
 func TestBatchesConditionsAndGatewaysWriteEncodedValues(t *testing.T) {
 	runCluster(t, testhook.Hooks{}, func(c *testCluster) {
 		c.startEncoding()
-		earlierCount := c.sumMetric(keptWrites)
+		earlierCount := c.SumMetric(keptWrites)
 		_, err := c.Store.Put(c.Context(), []byte("photo1"), []byte(formatPhoto(0)), kvclient.IfAbsent())
 		require.ErrorIs(c, err, kvclient.ErrConditionFailed)
-		require.Equal(c, earlierCount+1, c.sumMetric(keptWrites))
+		require.Equal(c, earlierCount+1, c.SumMetric(keptWrites))
 
 		mutations := []kvclient.Mutation{{Key: []byte("photo0"), Delete: true}}
 		delete(c.expected, "photo0")
@@ -60,7 +60,7 @@ func TestBatchesConditionsAndGatewaysWriteEncodedValues(t *testing.T) {
 		}
 		_, err = c.Store.Batch(c.Context(), mutations)
 		require.NoError(c, err)
-		require.Equal(c, earlierCount+3, c.sumMetric(keptWrites))
+		require.Equal(c, earlierCount+3, c.SumMetric(keptWrites))
 
 		for i := range 20 {
 			status, body := c.SendBody(c.Nodes[0], http.MethodPut, "/v1/kv/photo2", strings.NewReader(formatPhoto(i)))
@@ -68,7 +68,7 @@ func TestBatchesConditionsAndGatewaysWriteEncodedValues(t *testing.T) {
 			c.expected["photo2"] = formatPhoto(i)
 			time.Sleep(10 * time.Millisecond)
 		}
-		require.Greater(c, c.sumMetric(keptWrites), earlierCount+3)
+		require.Greater(c, c.SumMetric(keptWrites), earlierCount+3)
 		c.requireRecords()
 	})
 }
@@ -84,13 +84,13 @@ func TestEncodedWritesSurviveSplitsMovesAndRestarts(t *testing.T) {
 
 		// The new replica has the table only from its snapshot.
 		c.WaitForReadiness(c.AddNode("added", virtualcluster.NewDisk()), http.StatusOK)
-		tableChangeCount := c.sumMetric("telwick_shared_table_changes_total")
+		tableChangeCount := c.SumMetric("telwick_shared_table_changes_total")
 		c.WaitUntil("the replica has moved", func() bool {
 			_, err := c.Admin.MovePartition(c.Context(), partitionID, 1, 4)
 			return err == nil
 		})
 		c.writeUntilEncoded()
-		require.Equal(c, tableChangeCount, c.sumMetric("telwick_shared_table_changes_total"))
+		require.Equal(c, tableChangeCount, c.SumMetric("telwick_shared_table_changes_total"))
 		c.requireRecords()
 
 		// The nodes replay their logs, and have forgotten the table that the client still uses.
@@ -117,7 +117,7 @@ func TestNothingIsEncodedBelowFeatureLevel2(t *testing.T) {
 		for _, node := range c.Nodes {
 			require.Nil(c, c.fetchTable(node))
 		}
-		require.Zero(c, c.sumMetric("telwick_shared_table_changes_total"))
+		require.Zero(c, c.SumMetric("telwick_shared_table_changes_total"))
 		c.requireRecords()
 	})
 }
@@ -172,7 +172,7 @@ func TestClientSendsPlainValuesToANodeWithoutItsTable(t *testing.T) {
 			c.Restart(node)
 		}
 		c.putRecords(keyCount)
-		require.EqualValues(c, 1, c.sumMetric(refusedWrites))
+		require.EqualValues(c, 1, c.SumMetric(refusedWrites))
 		c.requireRecords()
 	})
 }

@@ -1,7 +1,6 @@
 package blockfile
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/telwick/telwick/internal/encoding/block"
@@ -158,50 +157,4 @@ func (r *Reader) wrapError(err error) error {
 		return nil
 	}
 	return fmt.Errorf("block %d of %s: %w", r.current, r.file.path, storeerr.Classify(err))
-}
-
-// FindRecord returns the version of a record in file, or 0. If value is not nil, it receives a copy
-// of the value. Otherwise only the key section of a block is read.
-func (s *Set) FindRecord(file *File, hash uint64, key []byte, value *[]byte) (uint64, error) {
-	if cached := s.records.get(file.Number, hash, key); cached != nil {
-		if value != nil {
-			*value = bytes.Clone(cached.Value)
-		}
-		return cached.Version, nil
-	}
-	r := s.AcquireReader()
-	defer r.Release()
-	row, err := r.findRow(file, hash, key, value != nil)
-	if row == nil {
-		return 0, err
-	}
-	if value != nil {
-		*value = bytes.Clone(row.Value)
-		s.records.add(file.Number, row)
-	}
-	return row.Version, nil
-}
-
-func (r *Reader) findRow(file *File, hash uint64, key []byte, needsValue bool) (*block.Row, error) {
-	if err := r.openFile(file); err != nil {
-		return nil, err
-	}
-	index := &r.contents.index
-	blockIndex := index.findBlock(position.New(hash, key))
-	size := int(index.entries[blockIndex].KeySectionSize)
-	if needsValue {
-		size = index.SumSize(blockIndex, blockIndex+1)
-	}
-	if err := r.read(blockIndex, size); err != nil {
-		return nil, err
-	}
-	if err := r.checkOpenBlock(r.decoder.Open(r.data)); err != nil {
-		return nil, err
-	}
-	var data []byte
-	if needsValue {
-		data = r.data
-	}
-	row, err := r.decoder.FindRow(hash, key, data)
-	return row, r.wrapError(err)
 }
