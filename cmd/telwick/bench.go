@@ -41,6 +41,8 @@ Each profile sets these flags, unless the command line does:
 	command.Flags().Var((*sizeValue)(&config.MemoryLimit), "memory-limit", "limit of each local server's memory, page cache included (Linux)")
 	command.Flags().Var((*addressList)(&config.WriterAddresses), "writers", "addresses of the bench workers that write")
 	command.Flags().Var((*addressList)(&config.ScannerAddresses), "scanners", "addresses of the bench workers that run jobs")
+	command.Flags().StringVar(&config.ExportDestination, "export", "", "beside the jobs, export to this new directory or s3:// URL; at the end, restore it over the cluster's records, and check them")
+	command.Flags().IntVar(&config.ExportSegmentCount, "export-segments", 4, "processes of that export and of its restore, which run on this machine")
 	isJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := completeBenchConfig(command, config, flags); err != nil {

@@ -101,6 +101,9 @@ func runOnCluster(ctx context.Context, config Config, target Target, local *loca
 		if err != nil {
 			return nil, fmt.Errorf("delete the records of earlier runs: %w", err)
 		}
+		if config.HasForeignKeys && config.ExportDestination != "" {
+			return nil, errors.New("the cluster holds keys that are not the benchmark's, which the restore of --export would revert")
+		}
 	}
 
 	target.WorkerCommand = []string{"env", "TELWICK_CERTS_DIR=" + config.CertsDirectory, config.Binary, "bench",

@@ -37,6 +37,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	if config.CutInterval > 0 {
 		fmt.Fprintf(table, "Cuts\t%d made, %d failed; longest pause of each: %s\n", r.Cuts.Pause.Count, r.Cuts.FailedCount, r.Cuts.Pause)
 	}
+	if export := r.Export; export.RestoredRecordCount > 0 {
+		fmt.Fprintf(table, "Export\t%d segments in %.1f s; restored in %.1f s, and %s records checked\n",
+			config.ExportSegmentCount, export.Seconds, export.RestoreSeconds, formatCount(export.RestoredRecordCount))
+	}
 	r.writeCheckRows(table)
 	return table.Flush()
 }

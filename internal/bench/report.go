@@ -105,6 +105,12 @@ type Report struct {
 	FailedReadCount              int64   `json:"failed_reads"`
 
 	SlowWrites SlowWrites `json:"slow_writes"`
+	// WriterP99s is sorted.
+	WriterP99s []float64    `json:"write_p99_ms_by_writer"`
+	Timeline   []Period     `json:"timeline"`
+	Export     ExportReport `json:"export"`
+	// exportErr is the failure of the export, its restore or the check. It is a failed gate, so that a long run keeps its other figures.
+	exportErr error
 
 	Disturbances
 	WritesPerKeyPerScan float64 `json:"writes_per_key_per_scan"`
@@ -197,6 +203,7 @@ func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
 	r.SlowWrites = summarizeSlowWrites(m)
+	r.WriterP99s, r.Timeline = slices.Sorted(slices.Values(m.WriterP99s)), summarizeTimeline(m, r.Parameters.PeriodLength)
 	r.Page, r.Listing = summarizeLatency(m.PageLatency), summarizeLatency(m.ListingLatency)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
 	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
@@ -223,6 +230,9 @@ func (r *Report) applyGates() {
 		if !isMet {
 			r.FailedGates = append(r.FailedGates, fmt.Sprintf(format, value))
 		}
+	}
+	if r.exportErr != nil {
+		r.FailedGates = append(r.FailedGates, r.exportErr.Error())
 	}
 	failureCount := r.UnknownWriteCount + r.RejectedWriteCount + r.FailedReadCount
 	require(r.ViolationCount == 0, "%.0f violations", float64(r.ViolationCount))

@@ -45,7 +45,7 @@ func runNightly(t *testing.T, binary string, expectedExitCode int, arguments str
 }
 
 func testQuickProfile(t *testing.T, binary string) {
-	report := runNightly(t, binary, 0, "--cut-interval 2s")
+	report := runNightly(t, binary, 0, "--cut-interval 2s --export-segments 2 --export "+t.TempDir())
 	assert.GreaterOrEqual(t, report.PassCount, int64(40))
 	assert.Greater(t, report.RecordCount, int64(39*report.Parameters.KeyCount))
 	assert.Greater(t, report.AuditedKeyCount, int64(report.Parameters.KeyCount))
@@ -53,6 +53,13 @@ func testQuickProfile(t *testing.T, binary string) {
 	assert.Positive(t, report.Moves)
 	assert.Positive(t, report.Splits)
 	assert.Positive(t, report.Cuts.Pause.P50)
+	assert.InEpsilon(t, report.Parameters.KeyCount, report.Export.RestoredRecordCount, 0.02)
+	var timelineWriteCount int64
+	for _, period := range report.Timeline {
+		timelineWriteCount += period.Write.Count
+	}
+	assert.GreaterOrEqual(t, len(report.Timeline), 3)
+	assert.InDelta(t, report.Write.Count, timelineWriteCount, float64(report.UnsentWriteCount))
 }
 
 func testListings(t *testing.T, binary, listingInterface string) {
@@ -128,6 +135,10 @@ func testExistingCluster(t *testing.T, binary string) {
 	// A smaller run must not see the records of the first. No run can meet its gate.
 	report = runNightly(t, binary, 1, common+" --keys 2000 --max-requests-per-page 0.5")
 	assert.Contains(t, report.FailedGates[0], "--max-requests-per-page")
+
+	output, err := cluster.NewCommand(t.Context(), strings.Fields("bench nightly "+common+" --keys 2000 --export "+t.TempDir())...).CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "keys that are not the benchmark's")
 
 	value, err := cluster.NewCommand(t.Context(), "get", "photo/mine").Output()
 	require.NoError(t, err)

@@ -67,6 +67,9 @@ type Parameters struct {
 	CheckLinearizability bool   `json:"linearizability"`
 	Seed                 uint64 `json:"seed"`
 
+	// PeriodLength is that of each of Result.Periods. With 0, there is only one.
+	PeriodLength time.Duration `json:"period_length_ns"`
+
 	// HasForeignKeys makes jobs skip the keys that the benchmark cannot have written.
 	HasForeignKeys bool `json:"-"`
 	// IsUnordered describes another store, whose pages have no interval and may be stale. Its passes

@@ -120,6 +120,10 @@ type Result struct {
 	WriteLatencyByLeader                                         map[uint64]Histogram
 	// Lateness is the delay from the scheduled time of a write to its call.
 	Lateness Histogram
+	// Periods has the index of the period in which a write was due as its key.
+	Periods map[int]*Period
+	// WriterP99s holds the write p99 of each writer, in milliseconds.
+	WriterP99s []float64
 	// LongestWriteGap is the longest time in which one writer had no write acknowledged.
 	LongestWriteGap time.Duration
 	// UnsentWrites were due when the phase ended, but still waited behind maxInFlight others.
@@ -138,6 +142,26 @@ type Result struct {
 	Findings    Findings
 }
 
+// maxPeriodCount bounds Result.Periods. The last one takes all later writes.
+const maxPeriodCount = 1000
+
+// Period is the part of a Result for the writes that were due within one Parameters.PeriodLength.
+type Period struct {
+	WriteLatency, Lateness Histogram
+	FailedWrites           int64
+}
+
+func (r *Result) getPeriod(index int) *Period {
+	index = min(index, maxPeriodCount-1)
+	if r.Periods == nil {
+		r.Periods = map[int]*Period{}
+	}
+	if r.Periods[index] == nil {
+		r.Periods[index] = &Period{}
+	}
+	return r.Periods[index]
+}
+
 // Merge adds the result of another worker.
 func (r *Result) Merge(other *Result) {
 	r.WriteLatency.Merge(other.WriteLatency)
@@ -148,6 +172,13 @@ func (r *Result) Merge(other *Result) {
 		r.getLeaderLatency(nodeID).Merge(latency)
 	}
 	r.Lateness.Merge(other.Lateness)
+	for index, added := range other.Periods {
+		period := r.getPeriod(index)
+		period.WriteLatency.Merge(added.WriteLatency)
+		period.Lateness.Merge(added.Lateness)
+		period.FailedWrites += added.FailedWrites
+	}
+	r.WriterP99s = append(r.WriterP99s, other.WriterP99s...)
 	r.LongestWriteGap = max(r.LongestWriteGap, other.LongestWriteGap)
 	r.UnsentWrites += other.UnsentWrites
 	r.UnknownWrites += other.UnknownWrites

@@ -162,13 +162,9 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	if !isComplete && stop.Err() == nil {
 		return nil, err
 	}
-	parts := current.finish(interval, isComplete)
-	// An offset that is measured later would widen each page's window by the clocks' drift.
-	for shard, part := range parts {
-		part.ClockOffset, err = s.writers[shard].measureOffset(ctx, s.clock)
-		if err != nil {
-			return nil, err
-		}
+	parts, err := s.finishPass(ctx, current, interval, isComplete)
+	if err != nil {
+		return nil, err
 	}
 
 	s.mutex.Lock()
@@ -181,6 +177,18 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	if isComplete && passIndex == 0 {
 		s.result.recordJobTime(jobIndex, end.Sub(phaseStart))
 		s.finishedJobCount.Add(1)
+	}
+	return parts, nil
+}
+
+// finishPass is pass.finish with the clock offsets. One that is measured later would widen each page's window by the clocks' drift.
+func (s *scanner) finishPass(ctx context.Context, finished *pass, interval position.Interval, isComplete bool) (parts []*ShardPass, err error) {
+	parts = finished.finish(interval, isComplete)
+	for shard, part := range parts {
+		part.ClockOffset, err = s.writers[shard].measureOffset(ctx, s.clock)
+		if err != nil {
+			return nil, err
+		}
 	}
 	return parts, nil
 }

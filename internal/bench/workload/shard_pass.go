@@ -17,6 +17,8 @@ type ShardPass struct {
 	// Returned holds the offset of each key that was returned.
 	Returned bitmap
 	Rewritten
+	// IsRestored means that the pass has read the restore of an export, whose start and end are the window of each page.
+	IsRestored bool
 }
 
 // Rewritten lists the returned records whose revision is not 0. Columns encode faster than rows.
@@ -59,7 +61,6 @@ func (s *shard) checkPass(pass *ShardPass) (Findings, error) {
 	if err != nil {
 		return findings, err
 	}
-	batch := observationBatch{shard: s, pages: checker.NewPageIndex(pages), source: pass.Name, findings: &findings}
 	isRewritten := make(bitmap, len(pass.Returned))
 	for _, offset := range pass.Offsets {
 		if int(offset) >= len(s.histories) {
@@ -67,6 +68,10 @@ func (s *shard) checkPass(pass *ShardPass) (Findings, error) {
 		}
 		isRewritten.add(int(offset))
 	}
+	if pass.IsRestored {
+		s.adaptRestoredPass(pass, pages)
+	}
+	batch := observationBatch{shard: s, pages: checker.NewPageIndex(pages), source: pass.Name, findings: &findings}
 	for index, offset := range pass.Offsets {
 		batch.add(int(offset), checker.Observation{IsPresent: true, ValueID: uint64(pass.Revisions[index]), Version: pass.Versions[index]})
 	}
