@@ -134,11 +134,12 @@ func New(config Config) (*Client, error) {
 	})
 	c.table, c.findLocalPages, c.exportLocalDirectory = c.discovery.Table, config.FindLocalPages, config.ExportLocalDirectory
 	c.calls, c.pageConns = wire.NewPool(c.discovery.Dialer), newPageConnPool(c.discovery.Dialer)
+	c.calls.OnDisconnect = func(target wire.Target) { c.startReconnecting(target.NodeID) }
 	c.puts.initialize(c, kindWrite, c.sendWrites)
 	c.deletes.initialize(c, kindWrite, c.sendWrites)
 	c.gets.initialize(c, kindGet, c.sendGets)
 	c.pageBuffers.New = func() any { return &pageBuffer{decoder: page.Decoder{Buffers: c.buffers}} }
-	c.schedulePoll()
+	c.schedulePoll(0)
 	return c, nil
 }
 

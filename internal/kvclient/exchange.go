@@ -140,6 +140,8 @@ type exchange[Response reply] struct {
 	refusingNodeID uint64
 	// unreachedNodeID is the first node to which an attempt got no connection.
 	unreachedNodeID uint64
+	// hasAvoidedLeader means that the latest attempt went to another node than the hinted leader.
+	hasAvoidedLeader bool
 	// refusal ends a write once no attempt is pending; see endAfterPendingAttempts.
 	refusal error
 }
@@ -241,7 +243,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	target, delay := e.chooseReplica(candidates)
 	results := e.results
 	attempt := pendingAttempt{target: target, route: route, startTime: time.Now(), hedgeDelay: delay}
-	e.awaitedNodeID = target.NodeID
+	e.awaitedNodeID, e.hasAvoidedLeader = target.NodeID, route.LeaderNodeId != 0 && route.LeaderNodeId != target.NodeID
 	c.counters.requests.Add(1)
 	attempt.call = e.send(route.Partition.PartitionId, target, func(response Response, err error) {
 		results <- attemptResult[Response]{target: target, response: response, err: err}

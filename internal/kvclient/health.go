@@ -36,6 +36,8 @@ type nodeState struct {
 	lastResultTime   time.Time
 	unreachableUntil time.Time
 	silentUntil      time.Time
+	// isReconnecting is set while the node is in the reconnectQueue, and has not answered since it entered.
+	isReconnecting bool
 	// firstAbandonTime is when a caller first left an attempt unanswered since the last success, or zero.
 	firstAbandonTime time.Time
 	// refusesReadsUntil keeps each later page from paying for the same refusal.
@@ -64,6 +66,7 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 	switch {
 	case err == nil:
 		state.unreachableUntil, state.silentUntil, state.firstAbandonTime = time.Time{}, time.Time{}, time.Time{}
+		state.isReconnecting = false
 		if kind != kindPage {
 			state.callLatency, state.callTime = latency, now
 		}
@@ -132,11 +135,14 @@ func (h *nodeHealth) chooseReplica(kind requestKind, isLarge bool, candidates []
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// A node whose connection has ended has usually lost its leaderships, which another replica can say without a handshake.
+	isFirstAttempt := !slices.ContainsFunc(candidates, func(c candidate) bool { return c.failureCount > 0 })
 	computeRank := func(c candidate) [4]int {
 		state := h.nodes[c.node.Id]
 		// Only the leader can serve a write, however slow it is.
 		hasFailed := now.Before(state.silentUntil) || now.Before(state.refusesReadsUntil)
 		isDegraded := kind != kindWrite && (c.node.IsDown || hasFailed || c.target.ProxyAddress != "")
+		isDegraded = isDegraded || (isFirstAttempt && state.isReconnecting && c.target.ProxyAddress == "")
 		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || c.isSlow), toInt(!c.isLeader)}
 	}
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int {

@@ -68,7 +68,7 @@ func (c *Client) startLookup() *lookup {
 	go func() {
 		started.err = c.lookups.limiter.Wait(c.lifetime)
 		if started.err == nil {
-			started.err = c.fetchDirectory(c.calls, started.suspendTimeout)
+			started.err = c.fetchDirectory(c.calls, nil, started.suspendTimeout)
 		}
 		c.lookups.mu.Lock()
 		c.lookups.current = nil
@@ -106,14 +106,14 @@ func (c *Client) waitForLookup(ctx context.Context, state *retryState) error {
 	return nil
 }
 
-// fetchDirectory applies the changes that the table lacks.
-func (c *Client) fetchDirectory(pool *wire.Pool, suspendTimeout rpc.SuspendTimeoutFunc) error {
+// fetchDirectory applies the changes that the table lacks. It asks preferredTargets first.
+func (c *Client) fetchDirectory(pool *wire.Pool, preferredTargets []wire.Target, suspendTimeout rpc.SuspendTimeoutFunc) error {
 	if c.isAwaitingLocalDirectory() {
 		if update := c.exportLocalDirectory(); update.Version > 0 {
 			return c.adoptLocalDirectory(update)
 		}
 	}
-	targets := c.listLookupTargets()
+	targets := slices.Concat(preferredTargets, c.listLookupTargets())
 	ctx, cancel := context.WithTimeout(c.lifetime, c.getAttemptTimeout())
 	defer cancel()
 	answer, err := c.discovery.RefreshDirectory(ctx, pool, targets, suspendTimeout)
@@ -134,21 +134,31 @@ func (c *Client) adoptLocalDirectory(update *pb.DirectoryUpdate) error {
 }
 
 // schedulePoll makes the client look for new nodes periodically, so that it can outlive all that it
-// knows, even while it is idle. A poll closes its connection, so an idle client holds none.
-func (c *Client) schedulePoll() {
+// knows, even while it is idle. requestCount is the client's count of requests at the last poll.
+func (c *Client) schedulePoll(requestCount uint64) {
 	c.lookups.mu.Lock()
 	defer c.lookups.mu.Unlock()
 	if c.lifetime.Err() != nil {
 		return
 	}
 	c.lookups.pollTimer = time.AfterFunc(minPollInterval+rand.N(maxPollInterval-minPollInterval), func() {
+		currentCount := c.counters.requests.Load()
 		if !c.isAwaitingLocalDirectory() {
-			pool := wire.NewPool(c.discovery.Dialer)
-			defer pool.Close()
-			_ = c.fetchDirectory(pool, nil) // No call waits for this lookup, and the next poll repeats it.
+			_ = c.pollDirectory(currentCount != requestCount) // No call waits for this lookup, and the next poll repeats it.
 		}
-		c.schedulePoll()
+		c.schedulePoll(currentCount)
 	})
+}
+
+// pollDirectory uses an open connection if isBusy, since a TLS handshake costs a node as much as dozens of writes.
+// Otherwise it closes its connection, so that an idle client holds none.
+func (c *Client) pollDirectory(isBusy bool) error {
+	if connected := c.calls.ListConnectedTargets(); isBusy && len(connected) > 0 {
+		return c.fetchDirectory(c.calls, []wire.Target{connected[rand.N(len(connected))]}, nil)
+	}
+	pool := wire.NewPool(c.discovery.Dialer)
+	defer pool.Close()
+	return c.fetchDirectory(pool, nil, nil)
 }
 
 // stopPolling requires that the client's lifetime has ended.

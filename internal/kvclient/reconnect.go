@@ -16,13 +16,15 @@ const (
 	// A client dials one unreachable node in each interval of 1 to 2 times minReconnectInterval. That is well within
 	// the time for which a node that has returned gets no leadership.
 	minReconnectInterval = 750 * time.Millisecond
+	// reconnectSpacing follows a successful dial instead, so that a zone of 200 nodes takes seconds.
+	reconnectSpacing = 5 * time.Millisecond
 	// It gives a node up after maxReconnectDuration, and all nodes after maxReconnectIdleTime without a request.
 	maxReconnectDuration = 15 * time.Minute
 	maxReconnectIdleTime = 10 * time.Second
 )
 
-// reconnectQueue holds the nodes that the client has failed to connect to. The first writes to a node that has returned would
-// otherwise wait for the handshakes of all its clients.
+// reconnectQueue holds the nodes that the client has lost or failed to connect to. The first writes to a node that has
+// returned would otherwise wait for the handshakes of all its clients.
 type reconnectQueue struct {
 	mu sync.Mutex
 	// nodes is in the order of the next dials. A goroutine runs while it is not empty.
@@ -36,6 +38,10 @@ type unreachedNode struct {
 
 // startReconnecting connects to nodeID in the background, once it is reachable.
 func (c *Client) startReconnecting(nodeID uint64) {
+	if nodeID == 0 {
+		return
+	}
+	c.health.setReconnecting(nodeID, true)
 	q := &c.reconnects
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -49,12 +55,21 @@ func (c *Client) startReconnecting(nodeID uint64) {
 
 func (c *Client) runReconnects(node unreachedNode) {
 	requestCount, requestTime := c.counters.requests.Load(), time.Now()
-	for hasNext := true; hasNext && wakeup.Sleep(c.lifetime, minReconnectInterval+rand.N(minReconnectInterval)) == nil; {
+	for hasNext, isKept := true, true; hasNext; {
+		delay := reconnectSpacing
+		if isKept {
+			delay = minReconnectInterval + rand.N(minReconnectInterval)
+		}
+		if wakeup.Sleep(c.lifetime, delay) != nil {
+			return
+		}
 		if count := c.counters.requests.Load(); count != requestCount {
 			requestCount, requestTime = count, time.Now()
 		}
 		isNeeded := time.Since(requestTime) < maxReconnectIdleTime && time.Since(node.failureTime) < maxReconnectDuration
-		node, hasNext = c.reconnects.advance(isNeeded && c.isStillUnreachable(node.id))
+		isKept = isNeeded && c.isStillUnreachable(node.id)
+		c.health.setReconnecting(node.id, isKept)
+		node, hasNext = c.reconnects.advance(isKept)
 	}
 }
 
@@ -66,7 +81,8 @@ func (c *Client) isStillUnreachable(nodeID uint64) bool {
 	}
 	ctx, cancel := context.WithTimeout(c.lifetime, wire.DialTimeout)
 	defer cancel()
-	return pb.HasCode(c.calls.Probe(ctx, wire.Target{Address: record.Address, NodeID: nodeID}, false), pb.Code_CODE_UNAVAILABLE)
+	err := c.calls.Probe(ctx, wire.Target{Address: record.Address, NodeID: nodeID}, false)
+	return pb.HasCode(err, pb.Code_CODE_UNAVAILABLE) || pb.HasCode(err, pb.Code_CODE_OVERLOADED)
 }
 
 // advance removes the first node, or moves it to the end if isKept. It returns the next.
@@ -107,4 +123,12 @@ func (h *nodeHealth) isUnreachable(nodeID uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return time.Now().Before(h.nodes[nodeID].unreachableUntil)
+}
+
+func (h *nodeHealth) setReconnecting(nodeID uint64, isReconnecting bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state := h.nodes[nodeID]
+	state.isReconnecting = isReconnecting
+	h.nodes[nodeID] = state
 }

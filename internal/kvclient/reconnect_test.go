@@ -85,3 +85,60 @@ func TestIdleClientStopsDialingADeadNode(t *testing.T) {
 		require.LessOrEqual(t, countDials(1)-dialCount, int64(8), "only polls of the directory dial")
 	})
 }
+
+// startCountedClient returns a client with a connection to each of the mock's nodes, which have led its only partition in turn, node 1 last.
+func startCountedClient(t *testing.T, m *mockCluster, nodeCount int) (c *kvclient.Client, countDials func() int64) {
+	config, dials := m.getConfig(), dialCounter{m.clientHost, map[string]*atomic.Int64{}}
+	var dialCount atomic.Int64
+	for index := range nodeCount {
+		dials.counts[getAddress(uint64(index+1))] = &dialCount
+	}
+	config.Network = dials
+	c, err := kvclient.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	for nodeID := uint64(nodeCount); nodeID > 0; nodeID-- {
+		m.electLeader(position.Start(), nodeID)
+		m.putKeysFor(t, c, 500*time.Millisecond)
+	}
+	return c, dialCount.Load
+}
+
+func TestBusyClientPollsWithoutDials(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, countDials := startCountedClient(t, m, 3)
+		putEachSecond := func(count int) {
+			for range count {
+				_, err := c.Put(t.Context(), []byte("key"), nil)
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+			}
+		}
+		putEachSecond(10) // This opens the writer connection.
+		dialCount, lookupCount := countDials(), c.Stats().DirectoryLookups
+		putEachSecond(600)
+		require.Greater(t, c.Stats().DirectoryLookups, lookupCount+20)
+		require.Equal(t, dialCount, countDials())
+		time.Sleep(5 * time.Minute)
+		require.LessOrEqual(t, m.network.CountConnections("db1"), 1, "an idle client holds only the connection of a poll in progress")
+	})
+}
+
+func TestClientReconnectsToRestartedNodesAndAsksAConnectedReplicaMeanwhile(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, countDials := startCountedClient(t, m, 3)
+		for _, nodeID := range []uint64{1, 2} {
+			m.hosts[nodeID].Kill()
+			m.servers[nodeID].Close()
+			m.startNode(mockClusterID, nodeID)
+		}
+		m.electLeader(position.Start(), 3)
+		time.Sleep(10 * time.Millisecond)
+		dialCount := countDials()
+		m.putKeysFor(t, c, time.Millisecond)
+		require.Equal(t, dialCount, countDials())
+		time.Sleep(1550 * time.Millisecond)
+		require.Positive(t, m.network.CountConnections("db1"))
+		require.Positive(t, m.network.CountConnections("db2"))
+	})
+}

@@ -14,7 +14,7 @@ func (c *Client) FetchRoutes(ctx context.Context, interval position.Interval) ([
 		return nil, err
 	}
 	if interval.End.IsEnd() || interval.Start.Hash() != interval.End.Hash() {
-		if err := c.fetchDirectory(c.calls, nil); err != nil {
+		if err := c.fetchDirectory(c.calls, nil, nil); err != nil {
 			return nil, classifyError(err)
 		}
 	}

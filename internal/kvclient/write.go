@@ -169,7 +169,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {
 				request.PartitionId, request.GrantToken = partitionID, state.getGrantToken(partitionID)
 				request.TimeoutMs, request.SilentNodeId = state.callDeadline.getTimeoutMs(), e.silentNodeID
-				request.IsRedirected = len(e.failureCounts) > 0 || pb.HasCode(state.lastErr, pb.Code_CODE_NOT_OWNER)
+				request.IsRedirected = len(e.failureCounts) > 0 || e.hasAvoidedLeader || pb.HasCode(state.lastErr, pb.Code_CODE_NOT_OWNER)
 				return c.startWrite(method, target, request, values, done)
 			},
 		}

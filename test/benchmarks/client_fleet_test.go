@@ -24,7 +24,7 @@ import (
 
 var (
 	fleetClientCount    = flag.Int("fleet-clients", 2000, "Go clients of BenchmarkClientFleet")
-	fleetWarmUpDuration = flag.Duration("fleet-warm-up", time.Minute, "time in which those clients open their writer connections and fetch the symbol table")
+	fleetWarmUpDuration = flag.Duration("fleet-warm-up", 90*time.Second, "time in which those clients open their writer connections and fetch the symbol table")
 	fleetDuration       = flag.Duration("fleet-duration", 20*time.Second, "duration of each measurement of BenchmarkClientFleet")
 )
 
@@ -119,11 +119,18 @@ func BenchmarkClientFleet(b *testing.B) {
 	singleCores := measure("one client", *fleetDuration, func() {})
 	addClients(*fleetClientCount - 1)
 	measure("warm-up", *fleetWarmUpDuration, func() {})
-	b.ReportMetric(100*(measure("all clients", *fleetDuration, func() {})/singleCores-1), "%-more-CPU")
+	fleetCores := measure("all clients", *fleetDuration, func() {})
 	measure("restart", *fleetDuration, func() {
 		node := cluster.Nodes()[nodeCount-1]
 		require.NoError(b, node.Terminate())
 		require.NoError(b, node.Start(b.Context()))
 	})
+	// The first measurement of one client includes the work of a growing store.
+	for _, store := range stores[1:] {
+		require.NoError(b, store.Close())
+	}
+	stores = stores[:1]
+	singleCores = min(singleCores, measure("one client", *fleetDuration, func() { time.Sleep(*fleetDuration / 4) }))
+	b.ReportMetric(100*(fleetCores/singleCores-1), "%-more-CPU")
 	b.ReportMetric(0, "ns/op")
 }

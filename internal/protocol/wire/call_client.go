@@ -40,6 +40,8 @@ type clientConn struct {
 	key                   poolKey
 	cancel                context.CancelCauseFunc
 	hasInput, isConnected atomic.Bool
+	// writer is the last writer connection that was dialled beside this one, or nil.
+	writer atomic.Pointer[clientConn]
 	// lastInputDelay is the time from startTime to the last input, or 0 before the first.
 	lastInputDelay atomic.Int64
 	startTime      time.Time
@@ -79,8 +81,12 @@ func (c *clientConn) run(ctx context.Context) {
 		c.isConnected.Store(true)
 		sender.Flush()
 		err = conn.ReadFrames(c)
+		c.isConnected.Store(false)
 		if !stop() {
 			err = context.Cause(ctx)
+		}
+		if notify := c.pool.OnDisconnect; notify != nil && !c.key.isLarge && !c.key.target.isWriter && !errors.Is(err, errIdle) && c.pool.ctx.Err() == nil {
+			notify(c.key.target)
 		}
 		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "connection to %s: %v", c.key.target.Address, err)
 	}
@@ -230,6 +236,9 @@ func (c *clientConn) checkLiveness() {
 		c.watchdog.Reset(pingInterval)
 	case c.isWatching:
 		c.isWatching = false
+		c.watchdog.Reset(poolIdleTimeout)
+	case c.hasWriterConn(): // The ping renews the node's idle timeout.
+		c.output, _ = appendCallFrame(c.output, kindPing, 0, nil)
 		c.watchdog.Reset(poolIdleTimeout)
 	default:
 		c.retireLocked(errIdle)

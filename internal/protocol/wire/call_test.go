@@ -135,7 +135,7 @@ func TestIdleConnectionCloses(t *testing.T) {
 func TestPoolEvictsIdleConnections(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, network *simnet.Network) {
 		host := network.StartHost("many")
-		for port := range 1100 {
+		for port := range 4200 {
 			f.target.Address = fmt.Sprintf("many:%d", port)
 			listener, err := host.Listen(f.target.Address)
 			require.NoError(t, err)
@@ -144,7 +144,7 @@ func TestPoolEvictsIdleConnections(t *testing.T) {
 			require.NoError(t, err)
 		}
 		synctest.Wait()
-		require.Equal(t, 1024, network.CountConnections("client"))
+		require.Equal(t, 4096, network.CountConnections("client"))
 	})
 }
 
@@ -210,4 +210,20 @@ func BenchmarkCall(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestIdleConnectionStaysOpenBesideABusyWriterConnection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, network *simnet.Network) {
+		wire.MethodWrite.Handle(f.server, func(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error) { return &pb.WriteResponse{}, nil })
+		for index := range 600 {
+			_, err := wire.MethodWrite.Call(t.Context(), f.pool, f.target, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("key")}}})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			if index > 10 {
+				require.Equal(t, 2, network.CountConnections("server"))
+			}
+		}
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, network.CountConnections("server"))
+	})
 }

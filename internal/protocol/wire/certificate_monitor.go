@@ -1,11 +1,13 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,29 +22,47 @@ type CertificateMonitor struct {
 
 	mu    sync.Mutex
 	peers map[*tls.Conn]*monitoredPeer
+	// peersByKey holds the same peers. A fleet that shares a certificate is one peer, and costs one check.
+	peersByKey map[peerKey]*monitoredPeer
 	// isScheduled is true while a check is due or running.
 	isScheduled bool
 }
 
+type peerKey struct {
+	config      *tls.Config
+	serverName  string
+	chainDigest [sha256.Size]byte
+}
+
 type monitoredPeer struct {
-	state  tls.ConnectionState
-	config *tls.Config
-	closer io.Closer
+	key   peerKey
+	state tls.ConnectionState
+	// closers is guarded by the monitor's mutex.
+	closers map[*tls.Conn]io.Closer
 }
 
 // Add monitors conn, which has completed its handshake under config, until Remove. A repeated call
 // has no effect. closer must not block.
 func (m *CertificateMonitor) Add(conn *tls.Conn, config *tls.Config, closer io.Closer) {
 	state := conn.ConnectionState()
+	var chain []byte
+	for _, certificate := range state.PeerCertificates {
+		chain = append(chain, certificate.Raw...)
+	}
+	key := peerKey{config, state.ServerName, sha256.Sum256(chain)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.peers[conn] != nil || len(state.PeerCertificates) == 0 {
 		return
 	}
 	if m.peers == nil {
-		m.peers = map[*tls.Conn]*monitoredPeer{}
+		m.peers, m.peersByKey = map[*tls.Conn]*monitoredPeer{}, map[peerKey]*monitoredPeer{}
 	}
-	m.peers[conn] = &monitoredPeer{state, config, closer}
+	if m.peersByKey[key] == nil {
+		m.peersByKey[key] = &monitoredPeer{key, state, map[*tls.Conn]io.Closer{}}
+	}
+	m.peers[conn] = m.peersByKey[key]
+	m.peers[conn].closers[conn] = closer
 	m.scheduleLocked()
 }
 
@@ -50,7 +70,15 @@ func (m *CertificateMonitor) Add(conn *tls.Conn, config *tls.Config, closer io.C
 func (m *CertificateMonitor) Remove(conn *tls.Conn) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	peer := m.peers[conn]
+	if peer == nil {
+		return
+	}
 	delete(m.peers, conn)
+	delete(peer.closers, conn)
+	if len(peer.closers) == 0 {
+		delete(m.peersByKey, peer.key)
+	}
 }
 
 // addUntilClosed monitors conn, if it has TLS.
@@ -70,19 +98,12 @@ func (m *CertificateMonitor) scheduleLocked() {
 
 func (m *CertificateMonitor) closeInvalidConnections() {
 	m.mu.Lock()
-	peers := maps.Clone(m.peers)
+	peers := slices.Collect(maps.Values(m.peersByKey))
 	m.mu.Unlock()
-	for conn, peer := range peers {
-		err := peer.checkCertificate()
-		if err == nil {
-			continue
+	for _, peer := range peers {
+		if err := peer.checkCertificate(); err != nil {
+			m.closeConnections(peer, err)
 		}
-		if m.Logger != nil {
-			m.Logger.Warn("closing a connection whose certificate is no longer valid",
-				"caller", peer.state.PeerCertificates[0].Subject.CommonName, "remote", conn.RemoteAddr().String(), "error", err)
-		}
-		m.Remove(conn)
-		_ = peer.closer.Close()
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -90,9 +111,23 @@ func (m *CertificateMonitor) closeInvalidConnections() {
 	m.scheduleLocked()
 }
 
+func (m *CertificateMonitor) closeConnections(peer *monitoredPeer, err error) {
+	m.mu.Lock()
+	closers := maps.Clone(peer.closers)
+	m.mu.Unlock()
+	for conn, closer := range closers {
+		if m.Logger != nil {
+			m.Logger.Warn("closing a connection whose certificate is no longer valid",
+				"caller", peer.state.PeerCertificates[0].Subject.CommonName, "remote", conn.RemoteAddr().String(), "error", err)
+		}
+		m.Remove(conn)
+		_ = closer.Close()
+	}
+}
+
 func (p *monitoredPeer) checkCertificate() error {
-	if p.config.VerifyConnection != nil {
-		if err := p.config.VerifyConnection(p.state); err != nil {
+	if verify := p.key.config.VerifyConnection; verify != nil {
+		if err := verify(p.state); err != nil {
 			return err
 		}
 	}

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxPoolConnections admits one connection to each node of the largest supported cluster. As many writer connections may be added.
-	maxPoolConnections = 1024
+	// maxPoolConnections admits the connections for small and for large requests to each of 1,000 nodes, and as many
+	// for lookups and tunnels. As many writer connections may be added.
+	maxPoolConnections = 4096
 	poolIdleTimeout    = time.Minute
 )
 
@@ -30,6 +31,10 @@ const maxIdleBatchSize = 4 << 20
 // It dials on demand, and drops a connection that is idle,
 // that stays silent while calls wait, or that is the least recently used of too many.
 type Pool struct {
+	// OnDisconnect, which may be set before the first call, receives the target of an established connection for
+	// small requests that has failed or that the node has closed. It must not block.
+	OnDisconnect func(Target)
+
 	dialer     *Dialer
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -65,6 +70,18 @@ func (p *Pool) Close() {
 	p.cancel(errPoolClosed)
 	p.mu.Unlock()
 	p.goroutines.Wait()
+}
+
+// ListConnectedTargets returns the targets of the established, direct connections for small requests.
+func (p *Pool) ListConnectedTargets() (targets []Target) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for key, conn := range p.conns {
+		if !key.isLarge && key.target.ProxyAddress == "" && conn.isConnected.Load() {
+			targets = append(targets, key.target)
+		}
+	}
+	return targets
 }
 
 // call sends a request, waits for its outcome, and returns the result of finish for it.

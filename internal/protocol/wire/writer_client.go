@@ -43,8 +43,16 @@ func (p *Pool) findWriterConn(key poolKey) *clientConn {
 	if ordinary.deferrableCount >= minDeferredCount && time.Since(ordinary.writerDialTime) >= writerRedialInterval &&
 		len(p.writerConns) < maxPoolConnections && p.ctx.Err() == nil {
 		ordinary.deferrableCount, ordinary.writerDialTime = 0, time.Now()
-		_, dial := p.addConnLocked(key)
+		writer, dial := p.addConnLocked(key)
+		ordinary.writer.Store(writer)
 		go dial()
 	}
 	return nil
+}
+
+// hasWriterConn reports whether the writer connection beside c is up. c then stays open although it is idle,
+// because gets and the writes after a change of leader would otherwise wait for a handshake.
+func (c *clientConn) hasWriterConn() bool {
+	writer := c.writer.Load()
+	return writer != nil && writer.isConnected.Load()
 }
