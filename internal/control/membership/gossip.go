@@ -121,6 +121,7 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 		probed = g.probeNode(ctx, request.ProbeNodeId)
 	}
 	g.acceptConfirmation(request)
+	g.pollDelegatedNodes(ctx, request.DelegatedNodeIds)
 	// The directory version is read second, so that it includes the membership that came with each contact.
 	contactAges := g.contacts.exportAges()
 	response := g.buildGossip()

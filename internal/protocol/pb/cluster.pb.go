@@ -879,9 +879,11 @@ type Gossip struct {
 	UnconfirmedIncarnation uint64 `protobuf:"varint,16,opt,name=unconfirmed_incarnation,json=unconfirmedIncarnation,proto3" json:"unconfirmed_incarnation,omitempty"`
 	// In a request: the poll whose response the sender has accepted.
 	ConfirmedPollId uint64 `protobuf:"varint,17,opt,name=confirmed_poll_id,json=confirmedPollId,proto3" json:"confirmed_poll_id,omitempty"`
-	TimelineId      uint64 `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a request: the nodes that the recipient polls before it responds, so that they are among its contacts.
+	DelegatedNodeIds []uint64 `protobuf:"varint,18,rep,packed,name=delegated_node_ids,json=delegatedNodeIds,proto3" json:"delegated_node_ids,omitempty"`
+	TimelineId       uint64   `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -1003,6 +1005,13 @@ func (x *Gossip) GetConfirmedPollId() uint64 {
 		return x.ConfirmedPollId
 	}
 	return 0
+}
+
+func (x *Gossip) GetDelegatedNodeIds() []uint64 {
+	if x != nil {
+		return x.DelegatedNodeIds
+	}
+	return nil
 }
 
 func (x *Gossip) GetTimelineId() uint64 {
@@ -1816,7 +1825,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xdf\x05\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1831,7 +1840,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0fcontact_ages_ms\x18\x0e \x03(\v2+.telwick.internal.Gossip.ContactAgesMsEntryR\rcontactAgesMs\x12\x17\n" +
 	"\apoll_id\x18\x0f \x01(\x04R\x06pollId\x127\n" +
 	"\x17unconfirmed_incarnation\x18\x10 \x01(\x04R\x16unconfirmedIncarnation\x12*\n" +
-	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x12\x1f\n" +
+	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x12,\n" +
+	"\x12delegated_node_ids\x18\x12 \x03(\x04R\x10delegatedNodeIds\x12\x1f\n" +
 	"\vtimeline_id\x187 \x01(\x06R\n" +
 	"timelineId\x1a@\n" +
 	"\x12ContactAgesMsEntry\x12\x10\n" +
