@@ -135,7 +135,9 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return runOperation(ctx, c, func(o *operation) (*Status, error) {
 		reports := make(chan jobReports, 1)
 		go func() { reports <- c.fetchJobReports(o.ctx) }()
-		status := o.collectStatus().summarize()
+		collection := o.collectStatus()
+		o.searchMissingLeaders(collection)
+		status := collection.summarize()
 		status.Jobs = jobregistry.Summarize((<-reports).listAll())
 		return status, context.Cause(o.ctx)
 	})

@@ -1,0 +1,53 @@
+package zonerepair
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
+)
+
+// The nodes answer one status request at different times, so a leadership can pass between two answers.
+func TestEveryPartitionServesAndIsListedAsAvailableDuringTheRepairOfAZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, partitionCount, zoneCount = 12, 120, 3
+		nodeIndex := 0
+		c := virtualcluster.StartOfSize(t, nodeCount, partitionCount, func(config *server.Config) {
+			config.Zone, config.Logger, nodeIndex = fmt.Sprint("zone", nodeIndex%zoneCount), slog.New(slog.DiscardHandler), nodeIndex+1
+		})
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "5s"))
+		c.Network.SetConditions(simnet.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond, StallProbability: 0.3, MaxStall: 50 * time.Millisecond})
+		for index := 0; index < nodeCount; index += zoneCount {
+			require.NoError(t, c.Nodes[index].Stop())
+		}
+		time.Sleep(2 * time.Second)
+
+		var puts sync.WaitGroup
+		defer puts.Wait()
+		for index, deadline, isRepaired := 0, time.Now().Add(2*time.Minute), false; !isRepaired; index++ {
+			require.True(t, time.Now().Before(deadline), "the repair has not ended")
+			puts.Go(func() {
+				startTime := time.Now()
+				_, err := c.Store.Put(t.Context(), fmt.Append(nil, index), nil)
+				assert.NoError(t, err)
+				assert.Less(t, time.Since(startTime), time.Second)
+			})
+			status, err := c.Admin.GetStatus(t.Context())
+			require.NoError(t, err)
+			for _, partition := range status.Partitions {
+				assert.False(t, slices.Contains(status.UnavailablePartitionIDs, partition.ID), "%+v %+v", partition, partition.Move)
+			}
+			isRepaired = status.UnderReplicatedPartitionCount+status.MovingPartitionCount == 0
+		}
+	})
+}
