@@ -76,16 +76,16 @@ func (r *run) runSegments(ctx context.Context, arguments ...string) error {
 		group.Go(func() error {
 			segment := fmt.Sprintf("%d/%d", index, r.ExportSegmentCount)
 			command := exec.CommandContext(ctx, r.Binary, slices.Concat(arguments, []string{
-				"--segment", segment, "--endpoints", strings.Join(r.Endpoints, ","), "--certs-dir", r.CertsDirectory, "--timeout", r.ScanTimeout.String(),
+				"--segment", segment, "--endpoints", strings.Join(r.Endpoints, ","), "--timeout", r.ScanTimeout.String(),
 			})...)
 			// The checkpoint of an import belongs to this run.
-			command.Env = append(command.Environ(), "XDG_CACHE_HOME="+r.target.Directory)
+			command.Env = append(command.Environ(), "XDG_CACHE_HOME="+r.target.Directory, "TELWICK_CERTS_DIR="+r.CertsDirectory)
 			output, err := command.CombinedOutput()
 			output = bytes.TrimSpace(output[max(0, len(output)-maxQuotedSize):])
 			if err != nil {
 				return fmt.Errorf("%s, segment %s: %w: %s", arguments[0], segment, err, output)
 			}
-			r.Logger.Info("a segment has finished", "job", arguments[0], "segment", segment, "output", string(output))
+			r.Logger.Info("a segment has finished", "job", arguments[0], "segment", segment, "output", string(output[bytes.LastIndexByte(output, '\n')+1:]))
 			return nil
 		})
 	}

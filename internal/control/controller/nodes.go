@@ -201,7 +201,7 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 // stallDuration, which counts against no node.
 func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 	now, deadAfter := time.Now(), setting.DeadAfter.Get(c.table)
-	downTimeout := max(minDownTimeout, time.Duration(c.countRetainedNodesLocked())*downTimeoutPerNode)
+	downTimeout := c.getDownTimeoutLocked()
 	for _, node := range c.nodes {
 		silence := max(now.Sub(node.lastReportTime)-stallDuration, 0)
 		node.lastReportTime = now.Add(-silence)
@@ -221,6 +221,10 @@ func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 		}
 	}
 	c.detectReplacementsLocked()
+}
+
+func (c *Controller) getDownTimeoutLocked() time.Duration {
+	return max(minDownTimeout, time.Duration(c.countRetainedNodesLocked())*downTimeoutPerNode)
 }
 
 func (c *Controller) countRetainedNodesLocked() (count int) {

@@ -51,12 +51,14 @@ func (c *Controller) findDeadMaintenanceNodesLocked(maintenance setting.Maintena
 	return isWithheld
 }
 
-// collectFailedNodesLocked returns the active nodes that are down and have a voter. To a new controller, the nodes that
+// collectFailedNodesLocked returns the active nodes that are down or about to be, and have a voter. To a new controller, the nodes that
 // were repaired long ago would otherwise seem to have failed together.
 func (c *Controller) collectFailedNodesLocked() map[uint64]*nodeState {
 	down, failed := map[uint64]*nodeState{}, map[uint64]*nodeState{}
+	// Nodes that fail together go down over one report interval. With a short dead-after, the first would be repaired alone.
+	maxSilence := c.getDownTimeoutLocked() / 2
 	for nodeID, node := range c.nodes {
-		if node.record.IsDown && node.record.IsActive() {
+		if (node.record.IsDown || time.Since(node.lastReportTime) > maxSilence) && node.record.IsActive() {
 			down[nodeID] = node
 		}
 	}

@@ -40,6 +40,8 @@ type clientConn struct {
 	key                   poolKey
 	cancel                context.CancelCauseFunc
 	hasInput, isConnected atomic.Bool
+	// isRefused means that the node has refused the connection for its limit, and has named no time for another attempt.
+	isRefused atomic.Bool
 	// writer is the last writer connection that was dialled beside this one, or nil.
 	writer atomic.Pointer[clientConn]
 	// lastInputDelay is the time from startTime to the last input, or 0 before the first.
@@ -67,6 +69,7 @@ type clientConn struct {
 // run dials, reads responses until the connection ends, and fails the remaining calls.
 func (c *clientConn) run(ctx context.Context) {
 	conn, err := c.pool.dialer.Dial(ctx, c.key.target, pb.Channel_CHANNEL_CALL)
+	c.isRefused.Store(pb.HasCode(err, pb.Code_CODE_OVERLOADED) && pb.ToError(err).RetryAfterMs == 0)
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		if c.key.isLarge {

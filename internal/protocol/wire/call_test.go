@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -225,5 +227,19 @@ func TestIdleConnectionStaysOpenBesideABusyWriterConnection(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		require.Zero(t, network.CountConnections("server"))
+	})
+}
+
+func TestRefusedWriterConnectionIsRarelyDialledAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, refusalCount := simnet.New(1), atomic.Int64{}
+		dialer := &wire.Dialer{Network: network.StartHost("client"), OnRefusal: func(*pb.Error) { refusalCount.Add(1) }}
+		f := startFixture(t, network.StartHost("server"), "server:7400", wire.ServerConfig{Connections: connlimit.NewSet(1024, 2)}, dialer)
+		wire.MethodWrite.Handle(f.server, func(context.Context, *pb.WriteRequest) (*pb.WriteResponse, error) { return &pb.WriteResponse{}, nil })
+		for range 20 * 60 {
+			require.NoError(t, f.write(t, newWrite(1)))
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 2, refusalCount.Load())
 	})
 }

@@ -15,8 +15,9 @@ const (
 	// A leader does not hold a request of much more than maxDeferredSize.
 	maxDeferredSize = 16 << 10
 	// A client with fewer than minDeferredCount such writes is spared the handshake.
-	minDeferredCount     = 8
-	writerRedialInterval = time.Minute
+	minDeferredCount = 8
+	// A node refuses a writer connection only after the TLS handshake, and does so for as long as it has many clients.
+	writerRedialInterval, refusedWriterRedialInterval = time.Minute, 15 * time.Minute
 )
 
 func isDeferrable(request proto.Message) bool {
@@ -40,7 +41,11 @@ func (p *Pool) findWriterConn(key poolKey) *clientConn {
 		return nil
 	}
 	ordinary.deferrableCount++
-	if ordinary.deferrableCount >= minDeferredCount && time.Since(ordinary.writerDialTime) >= writerRedialInterval &&
+	redialInterval := writerRedialInterval
+	if last := ordinary.writer.Load(); last != nil && last.isRefused.Load() {
+		redialInterval = refusedWriterRedialInterval
+	}
+	if ordinary.deferrableCount >= minDeferredCount && time.Since(ordinary.writerDialTime) >= redialInterval &&
 		len(p.writerConns) < maxPoolConnections && p.ctx.Err() == nil {
 		ordinary.deferrableCount, ordinary.writerDialTime = 0, time.Now()
 		writer, dial := p.addConnLocked(key)

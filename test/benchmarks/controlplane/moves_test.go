@@ -1,6 +1,7 @@
 package controlplane
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -37,7 +38,7 @@ func (c *cluster) measureGrowth() {
 	})
 }
 
-// measureZoneLoss kills a zone that does not hold the controller, so that one process is measured throughout.
+// measureZoneLoss kills a zone that does not hold the controller.
 func (c *cluster) measureZoneLoss() {
 	require.NoError(c.b, c.Admin.SetSetting(c.b.Context(), "dead-after", "10s"))
 	status := c.getStatus()
@@ -52,33 +53,29 @@ func (c *cluster) measureZoneLoss() {
 		func(status *admin.Status) int { return status.UnderReplicatedPartitionCount })
 }
 
-// measureMoves calls change, and then samples the controller's CPU until countRemaining returns 0.
+// measureMoves calls change, and then samples the CPU of the controller's current node until countRemaining returns 0.
 func (c *cluster) measureMoves(name string, change func(), countRemaining func(*admin.Status) int) {
-	controllerID := c.getStatus().SystemPartition.Leader
-	controller, start := c.Nodes()[controllerID-1:controllerID], time.Now()
-	var maxPercentage float64
-	var remainingCount int
+	controllerID, start := c.getStatus().SystemPartition.Leader, time.Now()
+	change()
+	var percentageSum, maxPercentage, periodCount float64
 	// firstMoveTime is that of the last sample before any move, since the repair of a zone starts after a delay.
-	firstMoveTime, maxRemainingCount := start, 0
-	total := c.measureCPU(controller, func() {
-		change()
-		for isFirst := true; isFirst || (remainingCount > 0 && time.Since(start) < *maxMoveTime); isFirst = false {
-			percentage := c.measureCPU(controller, func() { time.Sleep(sampleInterval) })[0]
-			status := c.getStatus()
-			remainingCount, maxPercentage = countRemaining(status), max(maxPercentage, percentage)
-			fmt.Fprintf(os.Stderr, "%s after %.0f s: %d moves remain, %d in progress, %d partitions unavailable; controller at %.1f%% of a core\n",
-				name, time.Since(start).Seconds(), remainingCount, status.MovingPartitionCount, status.UnavailablePartitionCount, percentage)
-			if status.MovingPartitionCount == 0 && remainingCount >= maxRemainingCount {
-				firstMoveTime, maxRemainingCount = time.Now(), remainingCount
-			}
-			c.describeUnavailablePartitions(status)
-			require.Equal(c.b, controllerID, status.SystemPartition.Leader, "the controller moved during the measurement")
+	firstMoveTime, remainingCount, maxRemainingCount := start, 1, 0
+	for ; remainingCount > 0 && time.Since(start) < *maxMoveTime; periodCount++ {
+		percentage := c.measureCPU(c.Nodes()[controllerID-1:controllerID], func() { time.Sleep(sampleInterval) })[0]
+		status := c.getStatus()
+		remainingCount, controllerID = countRemaining(status), cmp.Or(status.SystemPartition.Leader, controllerID)
+		percentageSum, maxPercentage = percentageSum+percentage, max(maxPercentage, percentage)
+		fmt.Fprintf(os.Stderr, "%s after %.0f s: %d moves remain, %d in progress, %d partitions unavailable; controller %d at %.1f%% of a core\n",
+			name, time.Since(start).Seconds(), remainingCount, status.MovingPartitionCount, status.UnavailablePartitionCount, controllerID, percentage)
+		if status.MovingPartitionCount == 0 && remainingCount >= maxRemainingCount {
+			firstMoveTime, maxRemainingCount = time.Now(), remainingCount
 		}
-	})
+		c.describeUnavailablePartitions(status)
+	}
 	c.report(name+"-s", time.Since(start).Seconds())
 	c.report(name+"-since-first-move-s", time.Since(firstMoveTime).Seconds())
 	c.report(name+"-remaining-moves", float64(remainingCount))
-	c.report(name+"-controller-mean-%core", total[0])
+	c.report(name+"-controller-mean-%core", percentageSum/periodCount)
 	c.report(name+"-controller-max-%core", maxPercentage)
 }
 

@@ -1,6 +1,7 @@
 package zonerepair
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -17,15 +18,42 @@ import (
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
+const zoneCount = 3
+
+// startClusterInZones assigns the zones in rotation.
+func startClusterInZones(t *testing.T, nodeCount, partitionCount int, deadAfter string) *virtualcluster.Cluster {
+	nodeIndex := 0
+	c := virtualcluster.StartOfSize(t, nodeCount, partitionCount, func(config *server.Config) {
+		config.Zone, config.Logger = fmt.Sprint("zone", nodeIndex%zoneCount), slog.New(slog.DiscardHandler)
+		nodeIndex++
+	})
+	require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", deadAfter))
+	return c
+}
+
+func TestRepairWaitsForTheFirstNodeOfAZoneToGoDownAlthoughDeadAfterIsShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterInZones(t, 9, 18, "4s")
+		status, err := c.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		firstIndex := int(status.SystemPartition.Leader) % zoneCount // This zone lacks the controller.
+		require.NoError(t, c.Nodes[firstIndex].Stop())
+		time.Sleep(time.Second)
+		require.NoError(t, errors.Join(c.Nodes[firstIndex+zoneCount].Stop(), c.Nodes[firstIndex+2*zoneCount].Stop()))
+		time.Sleep(15 * time.Second)
+		status, err = c.Admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		for _, partition := range status.Partitions {
+			require.EqualValues(t, 1, partition.Epoch, "a move of partition %d has started", partition.ID)
+		}
+	})
+}
+
 // The nodes answer one status request at different times, so a leadership can pass between two answers.
 func TestEveryPartitionServesAndIsListedAsAvailableDuringTheRepairOfAZone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const nodeCount, partitionCount, zoneCount = 12, 120, 3
-		nodeIndex := 0
-		c := virtualcluster.StartOfSize(t, nodeCount, partitionCount, func(config *server.Config) {
-			config.Zone, config.Logger, nodeIndex = fmt.Sprint("zone", nodeIndex%zoneCount), slog.New(slog.DiscardHandler), nodeIndex+1
-		})
-		require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "5s"))
+		const nodeCount = 12
+		c := startClusterInZones(t, nodeCount, 120, "5s")
 		c.Network.SetConditions(simnet.Conditions{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond, StallProbability: 0.3, MaxStall: 50 * time.Millisecond})
 		for index := 0; index < nodeCount; index += zoneCount {
 			require.NoError(t, c.Nodes[index].Stop())
