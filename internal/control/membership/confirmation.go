@@ -26,6 +26,9 @@ func (g *gossiper) pollNode(ctx context.Context, target wire.Target, request *pb
 	request = proto.CloneOf(request)
 	request.PollId = rand.Uint64() | 1
 	response, err := g.exchange(ctx, g.relay.Router.Pool, target, request)
+	if err == nil {
+		g.isPollingByNodeID.Store(response.NodeId, response.IsPolling)
+	}
 	if response.GetUnconfirmedIncarnation() == 0 {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 // The lease's rules are the same: those nodes arrive as contacts of the delegate.
 
 const (
-	minDelegatedNodeCount = 64
 	// maxGroupSize suffices for 4,096 nodes.
 	maxGroupSize = 64
 	// delegatedPollTimeout is how long a delegate waits for a silent node.

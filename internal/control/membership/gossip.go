@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,7 +37,10 @@ type gossiper struct {
 	contacts contactTable
 	// receivedPolls holds a receivedPoll by node ID.
 	receivedPolls sync.Map
-	gossipSignal  wakeup.Signal
+	// isPolling is Gossip.IsPolling, and isPollingByNodeID holds that of each node that has answered a poll since it became true.
+	isPolling         atomic.Bool
+	isPollingByNodeID sync.Map
+	gossipSignal      wakeup.Signal
 	// fetchLock is held while the directory's changes are fetched from another node.
 	fetchLock *semaphore.Weighted
 }
@@ -126,7 +130,7 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 	contactAges := g.contacts.exportAges()
 	response := g.buildGossip()
 	response.UnconfirmedIncarnation = g.requestConfirmation(request)
-	response.ProbedProcess, response.ContactAgesMs = probed, contactAges
+	response.ProbedProcess, response.ContactAgesMs, response.IsPolling = probed, contactAges, g.isPolling.Load()
 	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)
 	return response, ctx.Err()
 }

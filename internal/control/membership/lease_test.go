@@ -166,3 +166,39 @@ func TestPollOfASupersededProcessIsNotConfirmed(t *testing.T) {
 		require.ErrorContains(t, err, "superseded")
 	})
 }
+
+func TestFewNodesOfALargeMinorityPollAllNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, minorityCount = 90, 30
+		members := startMembers(t, nodeCount)
+		time.Sleep(5 * time.Second)
+		minority := members[nodeCount-minorityCount:]
+		for _, member := range members[:nodeCount-minorityCount] {
+			member.host.SetPaused(true)
+		}
+		time.Sleep(leaseDuration)
+		var fullPollerCount int
+		for _, member := range minority {
+			require.False(t, member.MayServe())
+			if len(member.relay.Router.Pool.ListConnectedTargets()) >= minorityCount-1 {
+				fullPollerCount++
+			}
+		}
+		require.LessOrEqual(t, fullPollerCount, minorityCount/10)
+	})
+}
+
+func TestExactlyHalfOfALargeClusterKeepsItsLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 70)
+		time.Sleep(5 * time.Second)
+		for _, member := range members[:35] {
+			member.host.Kill()
+		}
+		for deadline := time.Now().Add(2 * leaseDuration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			for _, member := range members[35:] {
+				require.False(t, member.gate.isLeaseExpired(time.Now()))
+			}
+		}
+	})
+}

@@ -881,9 +881,11 @@ type Gossip struct {
 	ConfirmedPollId uint64 `protobuf:"varint,17,opt,name=confirmed_poll_id,json=confirmedPollId,proto3" json:"confirmed_poll_id,omitempty"`
 	// In a request: the nodes that the recipient polls before it responds, so that they are among its contacts.
 	DelegatedNodeIds []uint64 `protobuf:"varint,18,rep,packed,name=delegated_node_ids,json=delegatedNodeIds,proto3" json:"delegated_node_ids,omitempty"`
-	TimelineId       uint64   `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a response: the sender polls for its own lease, so its contacts include those of its sample.
+	IsPolling     bool   `protobuf:"varint,19,opt,name=is_polling,json=isPolling,proto3" json:"is_polling,omitempty"`
+	TimelineId    uint64 `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -1012,6 +1014,13 @@ func (x *Gossip) GetDelegatedNodeIds() []uint64 {
 		return x.DelegatedNodeIds
 	}
 	return nil
+}
+
+func (x *Gossip) GetIsPolling() bool {
+	if x != nil {
+		return x.IsPolling
+	}
+	return false
 }
 
 func (x *Gossip) GetTimelineId() uint64 {
@@ -1825,7 +1834,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xdf\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x05\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1841,7 +1850,9 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\apoll_id\x18\x0f \x01(\x04R\x06pollId\x127\n" +
 	"\x17unconfirmed_incarnation\x18\x10 \x01(\x04R\x16unconfirmedIncarnation\x12*\n" +
 	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x12,\n" +
-	"\x12delegated_node_ids\x18\x12 \x03(\x04R\x10delegatedNodeIds\x12\x1f\n" +
+	"\x12delegated_node_ids\x18\x12 \x03(\x04R\x10delegatedNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_polling\x18\x13 \x01(\bR\tisPolling\x12\x1f\n" +
 	"\vtimeline_id\x187 \x01(\x06R\n" +
 	"timelineId\x1a@\n" +
 	"\x12ContactAgesMsEntry\x12\x10\n" +
