@@ -9,17 +9,41 @@ import (
 )
 
 // This file is an abstract Raft that runs through writes, elections, one split and one move. An election and an append
-// are one step each. The move replaces node 2 by node 3 through a joint configuration, and a configuration takes effect
+// are one step each. The move adds, removes or replaces a voter through a joint configuration, and a configuration takes effect
 // when a replica applies it. There are two keys: the left partition owns both until its split gives key 1 to the right one.
 
 const (
-	nodeCount    = 4
+	maxNodeCount = 6
 	maxLogLength = 12
 	// The indexes of the partitions, and of their keys.
 	left, right = 0, 1
-	// removedNode and addedNode are those of the move.
-	removedNode, addedNode = 2, 3
 )
+
+// layout holds the voters before and after the move. They differ by at most one added and one removed node.
+type layout struct{ oldVoters, newVoters nodeSet }
+
+var threeVoters, fiveVoters = layout{0b0111, 0b1011}, layout{0b11111, 0b11111}
+
+func (l layout) countNodes() int { return bits.Len8(uint8(l.oldVoters | l.newVoters)) }
+
+// getAddedNode and getRemovedNode return -1 if the move has no such node.
+func (l layout) getAddedNode() int   { return bits.Len8(uint8(l.newVoters&^l.oldVoters)) - 1 }
+func (l layout) getRemovedNode() int { return bits.Len8(uint8(l.oldVoters&^l.newVoters)) - 1 }
+
+// getFirstStep and getLastStep bound the entries of the move, which has a learner only for an added or a removed node.
+func (l layout) getFirstStep() entryKind {
+	if l.getAddedNode() < 0 {
+		return kindEnterJoint
+	}
+	return kindAddLearner
+}
+
+func (l layout) getLastStep() entryKind {
+	if l.getRemovedNode() < 0 {
+		return kindLeaveJoint
+	}
+	return kindRemoveLearner
+}
 
 // nodeSet has bit i set if node i is a member.
 type nodeSet uint8
@@ -75,17 +99,16 @@ func (r replica) listUnappliedControls() (indexes []uint8) {
 }
 
 // isQuorum uses the applied configuration.
-func (r replica) isQuorum(nodes nodeSet) bool {
-	const oldVoters, newVoters = 0b0111, 0b1011
-	return (r.hasApplied(kindLeaveJoint) || nodes.isMajorityOf(oldVoters)) && (!r.hasApplied(kindEnterJoint) || nodes.isMajorityOf(newVoters))
+func (l layout) isQuorum(r replica, nodes nodeSet) bool {
+	return (r.hasApplied(kindLeaveJoint) || nodes.isMajorityOf(l.oldVoters)) && (!r.hasApplied(kindEnterJoint) || nodes.isMajorityOf(l.newVoters))
 }
 
-func (r replica) hasMember(node int) bool {
-	return (node != addedNode || r.hasApplied(kindAddLearner)) && (node != removedNode || !r.hasApplied(kindRemoveLearner))
+func (l layout) hasMember(r replica, node int) bool {
+	return (l.oldVoters.hasNode(node) || r.hasApplied(kindAddLearner)) && (l.newVoters.hasNode(node) || !r.hasApplied(kindRemoveLearner))
 }
 
-func (r replica) hasVoter(node int) bool {
-	return (node != addedNode || r.hasApplied(kindEnterJoint)) && (node != removedNode || !r.hasApplied(kindLeaveJoint))
+func (l layout) hasVoter(r replica, node int) bool {
+	return (l.oldVoters.hasNode(node) || r.hasApplied(kindEnterJoint)) && (l.newVoters.hasNode(node) || !r.hasApplied(kindLeaveJoint))
 }
 
 // listPuts returns a bit for each put of key.
@@ -118,7 +141,8 @@ func (d disk) hasUnsplitReplica() bool {
 }
 
 type world struct {
-	disks [nodeCount]disk
+	layout
+	disks [maxNodeCount]disk
 	// image is an earlier disk of node 1, which a recovery may find in place of the current one.
 	image disk
 	// committed holds the committed log of each partition.
@@ -133,9 +157,10 @@ type budget struct {
 	splits, moves, copiesDisk bool
 }
 
-func newWorld() (w world) {
+func newWorld(l layout) world {
+	w := world{layout: l}
 	first := replica{log: [maxLogLength]logEntry{1 << 5}, length: 1, term: 1, exists: true}
-	for node := range addedNode {
+	for node := range l.oldVoters.countNodes() {
 		w.disks[node].replicas[left] = first
 	}
 	w.disks[0].replicas[left].isLeader, w.committed[left] = true, first.truncate(1)
@@ -165,8 +190,8 @@ func (w *world) countCommittedEntries(r replica, partition int) (count uint8) {
 func (w *world) applyControl(node, partition int, index uint8) {
 	r := &w.disks[node].replicas[partition]
 	r.applied = index + 1
-	r.isLeader = r.isLeader && r.hasVoter(node)
-	if !r.hasMember(node) {
+	r.isLeader = r.isLeader && w.hasVoter(*r, node)
+	if !w.hasMember(*r, node) {
 		*r = replica{isRemoved: true}
 	} else if r.log[index].getKind() == kindSplit {
 		rightSide := r.truncate(r.applied)
@@ -198,7 +223,7 @@ func (b budget) visitProposals(w world, node, partition int, visit func(world, s
 	if len(leader.listUnappliedControls()) > 0 || w.committed[partition].getLastTerm() != leader.term {
 		return
 	}
-	if leader.hasApplied(kindAddLearner) && !leader.hasApplied(kindRemoveLearner) {
+	if leader.hasApplied(w.getFirstStep()) && !leader.hasApplied(w.getLastStep()) {
 		visit(w.appendEntry(node, partition, leader.log[leader.applied-1].getKind()+1), step{"continue the move", node, partition, 0})
 		return
 	}
@@ -206,7 +231,7 @@ func (b budget) visitProposals(w world, node, partition int, visit func(world, s
 		next.hasSplit = true
 		visit(next, step{"split", node, partition, 0})
 	}
-	if next := w.appendEntry(node, partition, kindAddLearner); b.moves && !w.hasMove {
+	if next := w.appendEntry(node, partition, w.getFirstStep()); b.moves && !w.hasMove {
 		next.hasMove = true
 		visit(next, step{"start the move", node, partition, 0})
 	}
@@ -215,7 +240,7 @@ func (b budget) visitProposals(w world, node, partition int, visit func(world, s
 // visitTransfers visits the append and the snapshot that give recipient the log of the leader on node.
 func (w world) visitTransfers(node, recipient, partition int, visit func(world, step)) {
 	leader, follower := w.disks[node].replicas[partition], w.disks[recipient].replicas[partition]
-	if !leader.hasMember(recipient) || follower.term > leader.term || follower.isRemoved {
+	if !w.hasMember(leader, recipient) || follower.term > leader.term || follower.isRemoved {
 		return
 	}
 	appended, installed := w, w
@@ -245,14 +270,14 @@ func (w world) visitTransfers(node, recipient, partition int, visit func(world, 
 func (w world) visitReplication(node, partition int, visit func(world, step)) {
 	leader := w.disks[node].replicas[partition]
 	var matching nodeSet
-	for other := range nodeCount {
+	for other := range w.countNodes() {
 		if follower := w.disks[other].replicas[partition]; follower.exists && follower.term == leader.term && follower.log == leader.log {
 			matching |= 1 << other
 		} else {
 			w.visitTransfers(node, other, partition, visit)
 		}
 	}
-	if leader.isQuorum(matching) && leader.length > w.committed[partition].length {
+	if w.isQuorum(leader, matching) && leader.length > w.committed[partition].length {
 		w.committed[partition] = leader.truncate(leader.length)
 		w.committed[partition].applied = 0
 		visit(w, step{"commit", node, partition, 0})
@@ -268,11 +293,11 @@ func (b budget) visitElections(w world, node, partition int, visit func(world, s
 	if term > 1 {
 		w.electionCount++
 	}
-	for quorum := nodeSet(1); quorum < 1<<nodeCount && w.electionCount <= b.electionCount && candidate.hasVoter(node); quorum++ {
-		next, isElected := w, quorum.hasNode(node) && candidate.isQuorum(quorum)
-		for voter := range nodeCount {
+	for quorum := nodeSet(1); quorum < 1<<w.countNodes() && w.electionCount <= b.electionCount && w.hasVoter(candidate, node); quorum++ {
+		next, isElected := w, quorum.hasNode(node) && w.isQuorum(candidate, quorum)
+		for voter := range w.countNodes() {
 			if r := &next.disks[voter].replicas[partition]; quorum.hasNode(voter) {
-				isNeeded := voter == node || !candidate.isQuorum(quorum&^(1<<voter))
+				isNeeded := voter == node || !w.isQuorum(candidate, quorum&^(1<<voter))
 				isElected = isElected && isNeeded && r.exists && compareModelLogs(candidate, *r) >= 0
 				r.term, r.isLeader = term, voter == node
 			}
@@ -285,6 +310,10 @@ func (b budget) visitElections(w world, node, partition int, visit func(world, s
 
 // visitRemoval deletes a replica whose removal is committed. One whose log holds a committed split applies that first.
 func (w world) visitRemoval(partition int, visit func(world, step)) {
+	removedNode := w.getRemovedNode()
+	if removedNode < 0 {
+		return
+	}
 	former, committed := w.disks[removedNode].replicas[partition], w.committed[partition]
 	isUnsplit := partition == left && !former.hasApplied(kindSplit)
 	if !former.exists || !committed.hasEntry(kindRemoveLearner, committed.length) || (isUnsplit && former.hasEntry(kindSplit, former.length)) {
@@ -305,7 +334,7 @@ func (b budget) visitSuccessors(w world, visit func(world, step)) {
 	}
 	for partition := range w.committed {
 		w.visitRemoval(partition, visit)
-		for node := range nodeCount {
+		for node := range w.countNodes() {
 			r := w.disks[node].replicas[partition]
 			if r.isLeader {
 				b.visitProposals(w, node, partition, visit)

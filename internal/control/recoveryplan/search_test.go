@@ -47,6 +47,7 @@ var (
 
 // checker runs Plan on the disks of a world.
 type checker struct {
+	layout
 	defect defect
 	seed   maphash.Seed
 	// spans and checked memoize describeDisk and checkPlan.
@@ -63,7 +64,7 @@ type nodeDisk struct {
 // situation is the input of one plan, and the puts that were acknowledged before it.
 type situation struct {
 	// disks is zero for an absent node.
-	disks        [nodeCount]disk
+	disks        [maxNodeCount]disk
 	fenced       nodeSet
 	acknowledged [2]uint8
 	isRestored   bool
@@ -78,7 +79,8 @@ func (c *checker) describeReplica(r replica, partition int) (spans []*pb.HeldSpa
 	if c.defect == latestPutHasHighestTerm {
 		span.LastTerm = uint64(r.listPuts(0) | r.listPuts(1))
 	}
-	descriptor := pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3})
+	first := pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3, 4, 5}[:c.oldVoters.countNodes()])
+	descriptor := first
 	span.Applied = descriptor
 	for index, e := range r.log[:r.length] {
 		isApplied := index < int(r.applied)
@@ -92,8 +94,8 @@ func (c *checker) describeReplica(r replica, partition int) (spans []*pb.HeldSpa
 				spans = append(spans, &pb.HeldSpan{Start: rightSide.Start, End: rightSide.End, LastTerm: span.LastTerm, LastIndex: span.LastIndex,
 					AppliedIndex: span.AppliedIndex, Applied: span.Applied, Unapplied: append(slices.Clone(span.Unapplied), rightSide)})
 			}
-		case kindAddLearner:
-			descriptor, _ = statemachine.StartMove(descriptor, addedNode+1, removedNode+1) // The model has one valid move.
+		case c.getFirstStep():
+			descriptor, _ = statemachine.StartMove(descriptor, uint64(c.getAddedNode()+1), uint64(c.getRemovedNode()+1)) // The model has one valid move.
 		case kindEnterJoint:
 			descriptor = statemachine.EnterJoint(descriptor)
 		case kindLeaveJoint:
@@ -104,7 +106,7 @@ func (c *checker) describeReplica(r replica, partition int) (spans []*pb.HeldSpa
 			continue
 		}
 		if c.defect == moveIsOmitted && e.getKind() != kindSplit {
-			descriptor.Members, descriptor.Move = pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3}).Members, &pb.Move{}
+			descriptor.Members, descriptor.Move = first.Members, &pb.Move{}
 		}
 		if isApplied {
 			span.Applied = descriptor
@@ -150,7 +152,7 @@ func (d disk) findHolder(key int) replica {
 }
 
 func (c *checker) buildReports(s situation) (reports []*pb.SealReport) {
-	for node, d := range s.disks {
+	for node, d := range s.disks[:c.countNodes()] {
 		report := &pb.SealReport{NodeId: uint64(node + 1), Spans: c.describeDisk(node, d)}
 		for _, span := range report.Spans {
 			switch {
@@ -236,7 +238,7 @@ func (c *checker) findViolation(w world) (violation string) {
 		}
 		return d
 	}
-	for present := nodeSet(1); present < 1<<nodeCount; present++ {
+	for present := nodeSet(1); present < 1<<c.countNodes(); present++ {
 		s := situation{acknowledged: acknowledged}
 		for node, d := range w.disks {
 			if present.hasNode(node) {
@@ -244,7 +246,7 @@ func (c *checker) findViolation(w world) (violation string) {
 			}
 		}
 		rebooted, restored := s, s
-		rebooted.fenced = 1<<nodeCount - 1
+		rebooted.fenced = 1<<c.countNodes() - 1
 		violation = cmp.Or(violation, c.checkPlan(s), c.checkPlan(rebooted))
 		if w.hasImage && present.hasNode(1) {
 			restored.disks[1], restored.fenced, restored.isRestored = getStored(w.image), 1<<1, true
@@ -255,8 +257,8 @@ func (c *checker) findViolation(w world) (violation string) {
 }
 
 // searchWorlds visits every reachable world depth first, and returns the first violation with its steps, last first.
-func searchWorlds(t *testing.T, b budget, planted defect) (violation string) {
-	c := &checker{defect: planted, seed: maphash.MakeSeed(), spans: map[nodeDisk][]*pb.HeldSpan{}, checked: map[uint64]struct{}{}, directory: directory.New()}
+func searchWorlds(t *testing.T, l layout, b budget, planted defect) (violation string) {
+	c := &checker{layout: l, defect: planted, seed: maphash.MakeSeed(), spans: map[nodeDisk][]*pb.HeldSpan{}, checked: map[uint64]struct{}{}, directory: directory.New()}
 	visited := map[uint64]struct{}{}
 	var visit func(world, step)
 	visit = func(w world, last step) {
@@ -272,13 +274,15 @@ func searchWorlds(t *testing.T, b budget, planted defect) (violation string) {
 			violation += fmt.Sprintf("\nafter %+v", last)
 		}
 	}
-	visit(newWorld(), step{Action: "start"})
+	visit(newWorld(l), step{Action: "start"})
 	t.Logf("%s: %d states, %d plans", planted, len(visited), len(c.checked))
 	return violation
 }
 
 func TestExhaustiveSearch(t *testing.T) {
 	for name, test := range map[string]struct {
+		// layout defaults to threeVoters.
+		layout  layout
 		budget  budget
 		defects []defect
 		isDeep  bool
@@ -289,6 +293,22 @@ func TestExhaustiveSearch(t *testing.T) {
 		"both":          {budget: budget{putCount: 1, splits: true, moves: true}},
 		"restored disk": {budget: budget{putCount: 1, electionCount: 1, splits: true, copiesDisk: true}, defects: []defect{restoredReplicaIsReady}},
 
+		"elections of five voters":     {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1}, defects: []defect{unappliedEntriesAreCut}},
+		"split of five voters":         {layout: fiveVoters, budget: budget{putCount: 1, splits: true}},
+		"restored disk of five voters": {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1, copiesDisk: true}, defects: []defect{restoredReplicaIsReady}},
+		"from three voters to four":    {layout: layout{0b0111, 0b1111}, budget: budget{putCount: 1, moves: true}},
+		"from four voters to five":     {layout: layout{0b01111, 0b11111}, budget: budget{putCount: 1, moves: true}},
+		"from five voters to four":     {layout: layout{0b11111, 0b01111}, budget: budget{putCount: 1, moves: true}},
+		"from four voters to three":    {layout: layout{0b1111, 0b0111}, budget: budget{putCount: 1, moves: true}},
+
+		"move of one of five voters":                 {layout: layout{0b011111, 0b101111}, budget: budget{putCount: 1, moves: true}, isDeep: true},
+		"two elections of five voters":               {layout: fiveVoters, budget: budget{putCount: 2, electionCount: 2}, isDeep: true},
+		"split of five voters with an election":      {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1, splits: true}, isDeep: true},
+		"from four voters to five with an election":  {layout: layout{0b01111, 0b11111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
+		"from five voters to four with an election":  {layout: layout{0b11111, 0b01111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
+		"from three voters to four with an election": {layout: layout{0b0111, 0b1111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
+		"from four voters to three with an election": {layout: layout{0b1111, 0b0111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
+
 		"both with an election":     {budget: budget{putCount: 1, electionCount: 1, splits: true, moves: true}, isDeep: true},
 		"move with two elections":   {budget: budget{putCount: 1, electionCount: 2, moves: true}, isDeep: true},
 		"restored disk with a move": {budget: budget{putCount: 1, moves: true, splits: true, copiesDisk: true}, isDeep: true},
@@ -298,10 +318,11 @@ func TestExhaustiveSearch(t *testing.T) {
 				t.Skip("needs -deep")
 			}
 			t.Parallel()
+			voters := cmp.Or(test.layout, threeVoters)
 			for _, planted := range test.defects {
-				require.NotEmpty(t, searchWorlds(t, test.budget, planted), planted)
+				require.NotEmpty(t, searchWorlds(t, voters, test.budget, planted), planted)
 			}
-			if violation := searchWorlds(t, test.budget, noDefect); violation != "" {
+			if violation := searchWorlds(t, voters, test.budget, noDefect); violation != "" {
 				t.Fatal(violation)
 			}
 		})

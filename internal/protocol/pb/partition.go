@@ -11,8 +11,12 @@ import (
 // spans the whole order in a keyspace of its own and never splits.
 const SystemPartitionID = 1
 
-// ReplicationFactor is the number of voters of a data partition.
-const ReplicationFactor = 3
+const (
+	// ReplicationFactor is the number of voters of a new partition, and the default and least value of the setting replicas.
+	ReplicationFactor = 3
+	// MaxReplicationFactor is the other value of that setting.
+	MaxReplicationFactor = 5
+)
 
 // NewDescriptor returns the first descriptor of a partition with one voter on each of nodeIDs.
 func NewDescriptor(partitionID uint64, interval position.Interval, nodeIDs []uint64) *Descriptor {

@@ -40,7 +40,7 @@ func TestAvailabilityWhileOneVoterIsAbsent(t *testing.T) {
 			[]step{copyDisk, exclude(restarted), restart(restarted, swapsDisk)}, []int{restarted, survivor, witness}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newModel("----", nil, noDefect)
+			m := newModel("----", 3, nil, noDefect)
 			w := m.newWorld(absent, budget{restarts: 3, peerRestarts: 1, copies: 1, restores: 1, exclusions: 2})
 			for _, s := range test.steps {
 				require.True(t, m.applyStep(&w, s), s)
@@ -75,12 +75,13 @@ func (m *model) isTolerated(downMask int) bool {
 	return isOneZone || len(downIDs) <= min(2, (len(m.nodes)-1)/2)
 }
 
-// findBlockingOutage describes a tolerated outage of one voter and any other nodes, in which the
-// remaining two voters would not serve. It returns "" if there is none.
+// findBlockingOutage describes a tolerated outage of a minority of the voters and any other nodes, in which the
+// remaining voters would not serve. It returns "" if there is none.
 func (m *model) findBlockingOutage(w *world) string {
-	const voterMask = 1<<restarted | 1<<survivor | 1<<absent
+	voterCount := m.descriptors[left][0].CountVoters()
 	for downMask := 1; downMask < 1<<len(m.nodes); downMask++ {
-		if bits.OnesCount(uint(downMask&voterMask)) != 1 || !m.isTolerated(downMask) {
+		downVoterCount := bits.OnesCount(uint(downMask & (1<<voterCount - 1)))
+		if downVoterCount == 0 || 2*downVoterCount >= voterCount || !m.isTolerated(downMask) {
 			continue
 		}
 		var reachable []int
@@ -93,7 +94,7 @@ func (m *model) findBlockingOutage(w *world) string {
 			m.applyStep(&during, step{kind: stepPlan, process: restarted, argument: downMask})
 		}
 		if !m.electAmong(&during, reachable...) {
-			return fmt.Sprintf("two intact voters do not serve while the nodes %v are down", listNodeIDs(downMask))
+			return fmt.Sprintf("an intact quorum does not serve while the nodes %v are down", listNodeIDs(downMask))
 		}
 	}
 	return ""

@@ -1,6 +1,11 @@
 package fence
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
 
 type stepKind string
 
@@ -82,7 +87,7 @@ func (m *model) listSteps(w *world) (steps []step) {
 			add(isFenced && remaining.earlyProbes > 0, stepProbeEarly, p, partition, processes...)
 			add(isFenced && remaining.forgottenAnswers > 0, stepForgetAnswer, p, partition, processes...)
 			if !isFenced && remaining.elections > 0 {
-				add(true, stepElect, p, partition, listVoterMasks(w, p, partition)...)
+				add(true, stepElect, p, partition, m.listVoterMasks(w, p, partition)...)
 			}
 			add(r.isLeader, stepPropose, p, partition, int(kindWrite), int(kindMoveStep))
 			add(r.isLeader && partition == left, stepPropose, p, partition, int(kindSplit))
@@ -94,8 +99,9 @@ func (m *model) listSteps(w *world) (steps []step) {
 	return steps
 }
 
-// listVoterMasks returns each set of the other processes that have a replica of partition.
-func listVoterMasks(w *world, p, partition int) []int {
+// listVoterMasks returns each set of the other processes that have a replica of partition. With over three voters, it
+// returns only those that make a bare quorum with p: a further voter would learn of the term, which the leader's first append does too.
+func (m *model) listVoterMasks(w *world, p, partition int) []int {
 	masks := []int{0}
 	for q := range w.processes {
 		if q != p && w.processes[q].replicas[partition].exists {
@@ -104,7 +110,22 @@ func listVoterMasks(w *world, p, partition int) []int {
 			}
 		}
 	}
-	return masks
+	if m.voterCount <= pb.ReplicationFactor || !w.processes[p].replicas[partition].exists {
+		return masks
+	}
+	descriptor := m.getDescriptor(&w.processes[p].replicas[partition], partition)
+	isQuorum := func(mask int) bool {
+		mask |= 1 << p
+		return hasQuorum(descriptor, (mask|mask>>cloneIndex)<<1)
+	}
+	return slices.DeleteFunc(masks, func(mask int) bool {
+		for rest := mask; rest != 0; rest &= rest - 1 {
+			if isQuorum(mask &^ (rest & -rest)) {
+				return true
+			}
+		}
+		return !isQuorum(mask)
+	})
 }
 
 // applyStep changes w and reports true if the step is possible and has an effect.

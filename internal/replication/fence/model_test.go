@@ -199,8 +199,9 @@ type lineageInput struct {
 }
 
 type model struct {
-	nodes  []*pb.NodeRecord
-	defect defect
+	nodes      []*pb.NodeRecord
+	defect     defect
+	voterCount int
 	// hasLogPositions makes the log position vary, and sealing a step of its own.
 	hasLogPositions bool
 	// downMasks holds each set of up to two processes other than that of node 1.
@@ -219,16 +220,17 @@ type model struct {
 	announcements map[announcement][2]uint32
 }
 
-// move replaces the replica on one node, if it is not 0, with one on another, which has none at first.
+// move replaces the replica on one node, if it is not 0, with one on another, if that is not 0, which has none at first.
 type move struct{ fromNodeID, toNodeID uint64 }
 
 // repairAfterRecovery starts with node 1 as the only voter.
 var repairAfterRecovery = []move{{toNodeID: 2}, {toNodeID: 3}}
 
-// newModel has a node for each letter of zones, in which a hyphen stands for no zone.
-func newModel(zones string, moves []move, defect defect) *model {
+// newModel has a node for each letter of zones, in which a hyphen stands for no zone. The first voterCount nodes are
+// voters, except those that moves add.
+func newModel(zones string, voterCount int, moves []move, defect defect) *model {
 	m := &model{
-		defect: defect, advances: map[advanceInput]advanceOutput{}, answers: map[answerInput]uint32{},
+		defect: defect, voterCount: voterCount, advances: map[advanceInput]advanceOutput{}, answers: map[answerInput]uint32{},
 		changes: map[lineageInput]uint32{}, announcements: map[announcement][2]uint32{},
 	}
 	for index, zone := range zones {
@@ -239,7 +241,7 @@ func newModel(zones string, moves []move, defect defect) *model {
 			m.downMasks = append(m.downMasks, mask)
 		}
 	}
-	voterIDs := []uint64{1, 2, 3}
+	voterIDs := listNodeIDs(1<<voterCount - 1)
 	for _, planned := range moves {
 		voterIDs = slices.DeleteFunc(voterIDs, func(nodeID uint64) bool { return nodeID == planned.toNodeID })
 		if planned.fromNodeID != 0 && !slices.Contains(voterIDs, planned.fromNodeID) {
@@ -259,9 +261,12 @@ func listDescriptors(first *pb.Descriptor, moves []move) []*pb.Descriptor {
 		if err != nil {
 			panic(err)
 		}
-		joint := statemachine.EnterJoint(started)
-		final := statemachine.LeaveJoint(joint)
-		descriptors = append(descriptors, started, joint, final)
+		descriptors = append(descriptors, started)
+		if planned.toNodeID != 0 {
+			descriptors = append(descriptors, statemachine.EnterJoint(started))
+		}
+		final := statemachine.LeaveJoint(descriptors[len(descriptors)-1])
+		descriptors = append(descriptors, final)
 		if final.Move != nil {
 			descriptors = append(descriptors, statemachine.EndMove(final))
 		}
@@ -346,9 +351,13 @@ func (m *model) runUntilStable(w *world, reachable ...int) {
 func (m *model) electAmong(w *world, reachable ...int) bool {
 	m.runUntilStable(w, reachable...)
 	w.remaining.elections++
+	reachableMask := 0
 	for _, p := range reachable {
-		for _, q := range reachable {
-			if m.applyStep(w, step{kind: stepElect, process: p, argument: 1 << q &^ (1 << p)}) {
+		reachableMask |= 1 << p
+	}
+	for _, p := range reachable {
+		for _, voterMask := range m.listVoterMasks(w, p, left) {
+			if voterMask&^reachableMask == 0 && m.applyStep(w, step{kind: stepElect, process: p, argument: voterMask}) {
 				m.runUntilStable(w, reachable...)
 				return m.canServe(w, p, left)
 			}

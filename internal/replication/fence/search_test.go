@@ -4,6 +4,7 @@
 package fence
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"hash/maphash"
@@ -18,12 +19,15 @@ var isDeep = flag.Bool("deep", false, "also search the scenarios that take minut
 
 type scenario struct {
 	name string
-	// zones and moves are the arguments of newModel.
-	zones  string
-	moves  []move
-	budget budget
+	// zones, voterCount and moves are the arguments of newModel. A voterCount of 0 means 3.
+	zones      string
+	voterCount int
+	moves      []move
+	budget     budget
 	// prefix, if any, is taken before the search, and its first step names the first leader.
 	prefix []step
+	// newerMask, unless 0, holds the only processes that get entries before the restore of node 1. They are down afterwards.
+	newerMask int
 	// checksOutages requires service in every tolerated outage, from every state. Such a scenario has no reboots.
 	checksOutages bool
 	// defects are the protections whose removal the scenario must reveal.
@@ -135,6 +139,7 @@ func listMoveSteps(leader, follower, learner int) []step {
 type search struct {
 	model         *model
 	checksOutages bool
+	newerMask     int
 	seed          maphash.Seed
 	// visited holds 64-bit hashes, so a search of 100 million states skips one with probability 0.0003.
 	visited map[uint64]struct{}
@@ -162,7 +167,7 @@ func (s *search) findViolation(w *world) string {
 	for _, step := range s.model.listSteps(w) {
 		next = *w
 		isReboot := step.kind == stepRestart && step.argument&reboots != 0
-		if (isReboot && s.checksOutages) || !s.model.applyStep(&next, step) {
+		if (isReboot && s.checksOutages) || s.isOmitted(w, step) || !s.model.applyStep(&next, step) {
 			continue
 		}
 		s.path = append(s.path, step)
@@ -174,10 +179,29 @@ func (s *search) findViolation(w *world) string {
 	return ""
 }
 
+// isOmitted applies scenario.newerMask.
+func (s *search) isOmitted(w *world, next step) bool {
+	if s.newerMask == 0 {
+		return false
+	}
+	involvedMask := 1 << next.process
+	switch next.kind {
+	case stepAnnounce, stepProbe, stepReplicate:
+		involvedMask |= 1 << next.argument
+	case stepElect:
+		involvedMask |= next.argument
+	default:
+	}
+	if w.remaining.restores > 0 {
+		return next.kind == stepReplicate && involvedMask&^(s.newerMask|1) != 0
+	}
+	return involvedMask&s.newerMask != 0
+}
+
 // searchScenario starts from each possible first leader.
 func searchScenario(t *testing.T, tested scenario, removed defect) (violation string) {
-	m := newModel(tested.zones, tested.moves, removed)
-	s := search{model: m, checksOutages: tested.checksOutages, seed: maphash.MakeSeed(), visited: map[uint64]struct{}{}}
+	m := newModel(tested.zones, cmp.Or(tested.voterCount, 3), tested.moves, removed)
+	s := search{model: m, checksOutages: tested.checksOutages, newerMask: tested.newerMask, seed: maphash.MakeSeed(), visited: map[uint64]struct{}{}}
 	for _, leader := range s.model.descriptors[left][0].Members {
 		if tested.prefix != nil && getNodeID(tested.prefix[0].process) != leader.NodeId {
 			continue
@@ -201,7 +225,7 @@ func searchScenario(t *testing.T, tested scenario, removed defect) (violation st
 }
 
 func TestExhaustiveSearch(t *testing.T) {
-	for _, tested := range scenarios {
+	for _, tested := range slices.Concat(scenarios, fiveVoterScenarios) {
 		t.Run(tested.name, func(t *testing.T) {
 			if tested.isDeep && !*isDeep {
 				t.Skip("needs -deep")
