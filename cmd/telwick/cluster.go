@@ -81,7 +81,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	rows = append(rows, "", "Cluster: "+status.ClusterID, "Cluster name: "+status.ClusterName, describeFeatureLevel(status),
 		fmt.Sprintf("Partitions: %d (%d unavailable, %d under-replicated, %d moving)",
 			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
-		describeSystemPartition(status.SystemPartition))
+		describeReplicaCount(status), describeSystemPartition(status.SystemPartition))
 	rows = append(rows, describeMaintenance(status)...)
 	rows = append(rows, describeWriteAccess(status)...)
 	rows = append(rows, describeCuts(status)...)
@@ -126,6 +126,14 @@ func describeFeatureLevel(status *admin.Status) string {
 	description += fmt.Sprintf(" of %d; max-feature-level is %s", newestLevel, status.MaxFeatureLevel)
 	if len(awaitedIDs) > 0 {
 		description += "; down or not upgraded: nodes " + formatIDs(awaitedIDs)
+	}
+	return description
+}
+
+func describeReplicaCount(status *admin.Status) string {
+	description := fmt.Sprintf("Replicas of each partition: %d", status.ReplicaCount)
+	if status.OverReplicatedPartitionCount > 0 {
+		description += fmt.Sprintf(" (%d partitions still have more)", status.OverReplicatedPartitionCount)
 	}
 	return description
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (
@@ -110,13 +109,13 @@ func (c *partitionChanger) planChange(status *admin.Status, random *rand.Rand, p
 	defer c.mutex.Unlock()
 	now := time.Now()
 	idle := slices.DeleteFunc(slices.Clone(status.Partitions), func(partition admin.Partition) bool {
-		return partition.Move != nil || len(partition.Replicas) != pb.ReplicationFactor || now.Before(c.busyUntil[partition.ID])
+		return partition.Move != nil || len(partition.Replicas) != status.ReplicaCount || now.Before(c.busyUntil[partition.ID])
 	})
 	if len(idle) == 0 {
 		return partitionChange{}, false
 	}
 	partition := idle[random.IntN(len(idle))]
-	change := partitionChange{fromNodeID: partition.Replicas[random.IntN(pb.ReplicationFactor)]}
+	change := partitionChange{fromNodeID: partition.Replicas[random.IntN(len(partition.Replicas))]}
 	if targets := listMoveTargets(status, partition, change.fromNodeID); prefersMove && len(targets) > 0 {
 		change.toNodeID = targets[random.IntN(len(targets))].ID
 	} else if other := idle[random.IntN(len(idle))]; other.Size > partition.Size {

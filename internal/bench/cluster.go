@@ -95,7 +95,13 @@ func runOnCluster(ctx context.Context, config Config, target Target, local *loca
 	}
 	config.NodeCount, config.UseTLS = len(listUpNodes(status)), config.TLS != nil
 	config.resolve()
+	if local != nil && status.ReplicaCount != config.ReplicaCount {
+		if err := view.admin.ChangeReplicaCount(ctx, config.ReplicaCount); err != nil {
+			return nil, fmt.Errorf("change to %d replicas: %w", config.ReplicaCount, err)
+		}
+	}
 	if local == nil {
+		config.ReplicaCount = status.ReplicaCount
 		config.Logger.Info("deleting the records of earlier runs", "nodes", config.NodeCount)
 		config.HasForeignKeys, err = deleteLeftovers(ctx, &config)
 		if err != nil {

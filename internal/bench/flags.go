@@ -94,6 +94,7 @@ func (c *Config) addScanFlags(flags *pflag.FlagSet) {
 
 func (c *Config) addClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.NodeCount, "nodes", 3, "nodes of the local cluster")
+	flags.IntVar(&c.ReplicaCount, "replicas", 3, "voters of each partition of the local cluster: 3 or 5")
 	flags.IntVar(&c.PartitionCount, "partitions", 0, "initial partitions of the local cluster; 0 is the default of cluster init")
 	flags.IntVar(&c.CoresPerNode, "cores-per-node", 0, "pin each local server to this many CPUs, and the load to the others")
 	flags.StringVar(&c.CgroupParent, "cgroup-parent", "", "cgroup directory under which --memory-limit creates its own")

@@ -2,8 +2,6 @@ package bench
 
 import (
 	"cmp"
-
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // Resources is what the measured phase used of the cores, links, disks and page cache of local servers.
@@ -34,7 +32,7 @@ func (r *Report) fillResources(m *measurement) {
 		// The drivers of other databases do not count page bytes.
 		r.DiskReadBytesPerDeliveredByte = divide(m.servers.DiskReadSize, float64(cmp.Or(m.scanners.PageWireSize, m.hosts.sentSize)))
 	}
-	r.WrittenBytesPerReplicaWrite = divide(m.servers.FileWrittenSize, float64(m.writers.Writes+m.writers.BulkKeys)*pb.ReplicationFactor)
+	r.WrittenBytesPerReplicaWrite = divide(m.servers.FileWrittenSize, float64(m.writers.Writes+m.writers.BulkKeys)*float64(r.Parameters.ReplicaCount))
 
 	r.StoredBytes, r.PageCacheBytes, r.DataOverCache = m.footprint.meanStoredSize, m.footprint.meanCacheSize, m.footprint.minDataOverCache
 	r.SpaceOverFresh = divide(r.StoredBytes, float64(r.FreshStoredBytes))

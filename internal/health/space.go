@@ -1,6 +1,8 @@
 package health
 
 import (
+	"slices"
+
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -46,8 +48,8 @@ func HasSpaceForSnapshot(totalBytes, freeBytes, size uint64, replacesReplica boo
 type PutDecision struct {
 	// FullNodeID is the node for whose disk the leader refuses puts, or 0 if it accepts them.
 	FullNodeID uint64
-	// SuspendedNodeID is a node to which the leader sends no entries, or 0.
-	SuspendedNodeID uint64
+	// SuspendedNodeIDs holds the nodes to which the leader sends no entries.
+	SuspendedNodeIDs []uint64
 }
 
 // DecidePuts keeps puts from filling the disk of any voter of a partition that this node leads.
@@ -59,48 +61,43 @@ func (t *Tracker) DecidePuts(descriptor *pb.Descriptor) PutDecision {
 	if !t.hasFullNode || descriptor.IsSystem() {
 		return PutDecision{}
 	}
-	var fullNodeID, criticalNodeID uint64
-	usableCount, unusableCount := 0, 0
+	var fullNodeID uint64
+	var criticalNodeIDs []uint64
 	for _, member := range descriptor.Members {
-		if member.Role == pb.Role_ROLE_LEARNER {
+		report := t.findReport(member.NodeId)
+		if member.Role == pb.Role_ROLE_LEARNER || !IsDiskFull(report) {
 			continue
 		}
-		report := t.findReport(member.NodeId)
-		if IsDiskFull(report) {
-			fullNodeID = member.NodeId
+		fullNodeID = member.NodeId
+		if report.DiskSpace == pb.DiskSpace_DISK_SPACE_CRITICAL {
+			criticalNodeIDs = append(criticalNodeIDs, member.NodeId)
 		}
-		switch {
-		case report.GetDiskSpace() == pb.DiskSpace_DISK_SPACE_CRITICAL:
-			criticalNodeID = member.NodeId
-			unusableCount++
-		case t.isSuspected(member.NodeId):
-			unusableCount++
-		default:
-			usableCount++
-		}
+	}
+	isUsable := func(voter *pb.Member) bool {
+		return !slices.Contains(criticalNodeIDs, voter.NodeId) && !t.isSuspected(voter.NodeId)
 	}
 	switch {
-	case !t.hasSpareCapacity:
+	case t.spaciousNodeCount < max(descriptor.CountVoters(), pb.ReplicationFactor):
 		return PutDecision{FullNodeID: fullNodeID}
-	case criticalNodeID != t.nodeID && unusableCount == 1 && usableCount >= pb.ReplicationFactor-1:
-		return PutDecision{SuspendedNodeID: criticalNodeID}
+	case len(criticalNodeIDs) == 0:
+		return PutDecision{}
+	case !slices.Contains(criticalNodeIDs, t.nodeID) && descriptor.HasQuorum(isUsable):
+		return PutDecision{SuspendedNodeIDs: criticalNodeIDs}
 	}
-	return PutDecision{FullNodeID: criticalNodeID}
+	return PutDecision{FullNodeID: criticalNodeIDs[0]}
 }
 
 // summarizeSpace computes the inputs of DecidePuts that are the same for every partition.
 func (t *Tracker) summarizeSpace() {
-	t.hasFullNode = false
-	spaciousCount := 0
+	t.hasFullNode, t.spaciousNodeCount = false, 0
 	count := func(report *pb.HealthReport) {
 		t.hasFullNode = t.hasFullNode || IsDiskFull(report)
 		if report != nil && report.DiskSpace == pb.DiskSpace_DISK_SPACE_NORMAL {
-			spaciousCount++
+			t.spaciousNodeCount++
 		}
 	}
 	count(t.report)
 	for peerID := range t.peers {
 		count(t.findReport(peerID))
 	}
-	t.hasSpareCapacity = spaciousCount >= pb.ReplicationFactor
 }

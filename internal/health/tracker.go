@@ -70,8 +70,10 @@ type Tracker struct {
 
 	degradation stopwatch
 	// isDegradationSettled means that peers with the same fault have had time to report it.
-	isDegradationSettled          bool
-	hasFullNode, hasSpareCapacity bool
+	isDegradationSettled bool
+	hasFullNode          bool
+	// spaciousNodeCount counts this node and the peers whose space is normal.
+	spaciousNodeCount int
 }
 
 type peerReport struct {

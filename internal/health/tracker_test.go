@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -195,13 +196,34 @@ func TestPutsContinueOnlyIfAFullVoterCanBeReplaced(t *testing.T) {
 		"full follower, low spare":     {[]Sample{normalSample, fullSample, normalSample, lowSample}, PutDecision{FullNodeID: 2}},
 		"full follower and a spare":    {[]Sample{normalSample, fullSample, normalSample, normalSample}, PutDecision{}},
 		"full node without a replica":  {[]Sample{lowSample, lowSample, lowSample, fullSample}, PutDecision{}},
-		"critical follower":            {[]Sample{normalSample, criticalSample, normalSample, normalSample}, PutDecision{SuspendedNodeID: 2}},
+		"critical follower":            {[]Sample{normalSample, criticalSample, normalSample, normalSample}, PutDecision{SuspendedNodeIDs: []uint64{2}}},
 		"critical leader":              {[]Sample{criticalSample, normalSample, normalSample, normalSample}, PutDecision{FullNodeID: 1}},
 		"critical follower is needed for the quorum": {
 			[]Sample{withSilentPeer(normalSample, 3, time.Second), criticalSample, normalSample, normalSample, normalSample}, PutDecision{FullNodeID: 2},
 		},
 	} {
 		assert.Equal(t, test.expected, new(testCluster).run(time.Second, test.samples...).trackers[0].DecidePuts(testPartition), name)
+	}
+}
+
+func TestPutsOfFiveVotersContinueOnlyIfAFullVoterCanBeReplaced(t *testing.T) {
+	partition := pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3, 4, 5})
+	besideDownVoter := withSilentPeer(normalSample, 5, time.Second)
+	for name, test := range map[string]struct {
+		// firstSamples is followed by normalSample, up to nodeCount.
+		firstSamples []Sample
+		nodeCount    int
+		expected     PutDecision
+	}{
+		"full follower of five nodes":           {[]Sample{normalSample, fullSample}, 5, PutDecision{FullNodeID: 2}},
+		"full follower and a spare":             {[]Sample{normalSample, fullSample}, 6, PutDecision{}},
+		"critical follower beside a down voter": {[]Sample{besideDownVoter, criticalSample}, 7, PutDecision{SuspendedNodeIDs: []uint64{2}}},
+		"two critical followers":                {[]Sample{normalSample, criticalSample, criticalSample}, 7, PutDecision{SuspendedNodeIDs: []uint64{2, 3}}},
+		"one of them is needed for the quorum":  {[]Sample{besideDownVoter, criticalSample, criticalSample}, 8, PutDecision{FullNodeID: 2}},
+		"critical leader and follower":          {[]Sample{criticalSample, criticalSample}, 7, PutDecision{FullNodeID: 1}},
+	} {
+		samples := slices.Concat(test.firstSamples, slices.Repeat([]Sample{normalSample}, test.nodeCount-len(test.firstSamples)))
+		assert.Equal(t, test.expected, new(testCluster).run(time.Second, samples...).trackers[0].DecidePuts(partition), name)
 	}
 }
 

@@ -18,7 +18,7 @@ const splitCheckInterval = 100 * time.Millisecond
 // maxOverflowQueryCount bounds the queries beyond the fan-out, for all calls of one client together.
 const maxOverflowQueryCount = 2048
 
-// ProbeRandomPartition reports whether one partition of intervals answers before two of its replicas have failed.
+// ProbeRandomPartition reports whether one partition of intervals answers before more of its replicas have failed than it may lose.
 // It keeps the request rate during an outage independent of the number of partitions.
 func (c *Client) ProbeRandomPartition(ctx context.Context, intervals []position.Interval) bool {
 	var starts []position.Position

@@ -26,7 +26,7 @@ const (
 )
 
 // maxPendingAttempts bounds the unanswered attempts of one request.
-const maxPendingAttempts = pb.ReplicationFactor
+const maxPendingAttempts = pb.MaxReplicationFactor
 
 // transferCheckInterval is how often an overdue exchange checks whether an attempt is still in transit.
 const transferCheckInterval = 20 * time.Millisecond
@@ -136,8 +136,8 @@ type exchange[Response reply] struct {
 	awaitedNodeID uint64
 	// silentNodeID is the first node that has left an attempt unanswered, for its hedge delay or until its connection ended.
 	silentNodeID uint64
-	// refusingNodeID is the first node that refused a connection with a non-retryable error.
-	refusingNodeID uint64
+	// refusingNodeIDs holds the nodes that refused a connection with a non-retryable error.
+	refusingNodeIDs []uint64
 	// unreachedNodeID is the first node to which an attempt got no connection.
 	unreachedNodeID uint64
 	// hasAvoidedLeader means that the latest attempt went to another node than the hinted leader.
@@ -223,14 +223,14 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	if err != nil {
 		return 0, err
 	}
-	if e.shouldDefer() {
+	if e.shouldDefer(route) {
 		return 0, errDeferred
 	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
 		e.silentNodeID, e.awaitedNodeID = cmp.Or(e.silentNodeID, e.awaitedNodeID), 0
 	}
-	candidates := e.appendCandidates(make([]candidate, 0, pb.ReplicationFactor+1), route)
+	candidates := e.appendCandidates(make([]candidate, 0, pb.MaxReplicationFactor+1), route)
 	if len(candidates) == 0 || len(e.pending) == maxPendingAttempts {
 		if len(e.pending) == 0 {
 			e.state.lastErr = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no replica of partition %d has a known address", route.Partition.PartitionId)
@@ -287,8 +287,8 @@ func (e *exchange[Response]) waitForRoute(ctx context.Context) (*pb.Route, error
 
 // shouldDefer reports whether the replicas refuse the request and the worker's time for them is
 // over. Slowness does not count: abandoning slow attempts would starve a saturated cluster.
-func (e *exchange[Response]) shouldDefer() bool {
-	if e.state.deferAfter.IsZero() || time.Now().Before(e.state.deferAfter) || len(e.failureCounts) < 2 {
+func (e *exchange[Response]) shouldDefer(route *pb.Route) bool {
+	if e.state.deferAfter.IsZero() || time.Now().Before(e.state.deferAfter) || len(e.failureCounts) <= route.Partition.CountToleratedFailures() {
 		return false
 	}
 	isFirstOnNode := func(attempt pendingAttempt) bool { return e.failureCounts[attempt.target.NodeID] == 0 }
@@ -363,7 +363,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
 		return e.endAfterPendingAttempts(err)
 	}
-	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.target.NodeID, err) {
+	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt, err) {
 		e.state.lockedOrdinals, e.state.isGrantMissing = coded.LockedOrdinals, coded.IsGrantMissing
 		return e.endAfterPendingAttempts(classifyError(err))
 	}
@@ -404,7 +404,8 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		return e.handleOverload(err)
 	}
 	// Another replica holds the write until it knows the next leader.
-	if e.kind == kindWrite && coded.Code == pb.Code_CODE_UNAVAILABLE && len(coded.Routes) == 0 && len(e.failureCounts) == 1 && e.failureCounts[attempt.target.NodeID] == 1 {
+	isTolerated := len(e.failureCounts) <= attempt.route.Partition.CountToleratedFailures() && e.failureCounts[attempt.target.NodeID] == 1
+	if e.kind == kindWrite && coded.Code == pb.Code_CODE_UNAVAILABLE && len(coded.Routes) == 0 && isTolerated {
 		return 0, nil
 	}
 	return e.getRetryDelay(err), nil
@@ -463,14 +464,16 @@ func (e *exchange[Response]) countFailure(nodeID uint64) {
 }
 
 // isFaultOfOneNode reports whether another replica can succeed after the non-retryable err. A refused
-// connection counts until a second node refuses, because a process of another cluster can take the
+// connection counts until more nodes refuse than the partition may lose, because a process of another cluster can take the
 // address of a dead node.
-func (e *exchange[Response]) isFaultOfOneNode(nodeID uint64, err error) bool {
+func (e *exchange[Response]) isFaultOfOneNode(attempt pendingAttempt, err error) bool {
 	if !wire.IsNotSent(err) {
 		return pb.ToError(err).Code == pb.Code_CODE_INTERNAL
 	}
-	e.refusingNodeID = cmp.Or(e.refusingNodeID, nodeID)
-	return e.refusingNodeID == nodeID
+	if !slices.Contains(e.refusingNodeIDs, attempt.target.NodeID) {
+		e.refusingNodeIDs = append(e.refusingNodeIDs, attempt.target.NodeID)
+	}
+	return len(e.refusingNodeIDs) <= attempt.route.Partition.CountToleratedFailures()
 }
 
 // checkForNewRoute reports whether any worker has learned a newer descriptor or another leader

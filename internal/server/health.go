@@ -27,9 +27,9 @@ func (i *instance) checkHealth() error {
 	return nil
 }
 
-func isUnderReplicated(leader *pb.ReplicaReport) bool {
+func isUnderReplicated(leader *pb.ReplicaReport, replicaCount int) bool {
 	voterIDs := leader.Route.GetPartition().ListVoterNodeIDs()
-	return len(voterIDs) < pb.ReplicationFactor ||
+	return len(voterIDs) < replicaCount ||
 		slices.ContainsFunc(voterIDs, func(nodeID uint64) bool { return slices.Contains(leader.LaggingNodeIds, nodeID) })
 }
 

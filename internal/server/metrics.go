@@ -90,7 +90,7 @@ func (i *instance) collectReplicaMetrics(metrics chan<- prometheus.Metric) {
 		switch {
 		case replica.IsLeader:
 			leaderCount++
-			if isUnderReplicated(replica) {
+			if isUnderReplicated(replica, i.member.GetReplicaCount()) {
 				underReplicatedCount++
 			}
 			if replica.Route.GetPartition().GetMove() != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -91,10 +92,10 @@ func countTargets(records []*pb.NodeRecord, canReceive func(*pb.NodeRecord) bool
 	return activeCount, targetCount
 }
 
-func newBlockedDecommissionProblem(nodeID uint64, targetCount int) health.Problem {
+func newBlockedDecommissionProblem(nodeID uint64, replicaCount, targetCount int) health.Problem {
 	return health.NewProblem(health.KindDecommissionBlocked, nodeID,
 		"cannot finish its decommission: a partition needs %d nodes, and only %d others are up and have disk space; add or restart a node, or run `telwick node recommission %d`",
-		pb.ReplicationFactor, targetCount, nodeID)
+		replicaCount, targetCount, nodeID)
 }
 
 // explainPendingErasure returns the retryable error for a node without replicas.
@@ -110,11 +111,11 @@ func explainPendingErasure(record *pb.NodeRecord) error {
 // the decommission cannot finish without the operator.
 func (o *operation) explainPendingDecommission(nodeID uint64, replicaCount int) error {
 	activeCount, upCount := countTargets(o.router.Table.ListNodes(), func(record *pb.NodeRecord) bool { return !record.IsDown })
-	switch {
-	case activeCount < pb.ReplicationFactor:
-		return errors.New(newBlockedDecommissionProblem(nodeID, upCount).Message)
-	case upCount < pb.ReplicationFactor:
-		return newPendingError("%s", newBlockedDecommissionProblem(nodeID, upCount).Message)
+	switch neededCount := setting.Replicas.Get(o.router.Table); {
+	case activeCount < neededCount:
+		return errors.New(newBlockedDecommissionProblem(nodeID, neededCount, upCount).Message)
+	case upCount < neededCount:
+		return newPendingError("%s", newBlockedDecommissionProblem(nodeID, neededCount, upCount).Message)
 	}
 	message := fmt.Sprintf("node %d still holds %d replicas, and the cluster continues to drain it", nodeID, replicaCount)
 	if isStalled := time.Until(o.deadline) < o.config.Timeout/2; isStalled {

@@ -15,10 +15,14 @@ const maxListedPartitions = 8
 // findProblems returns the problems of the partitions, and then those of the nodes, which are their causes.
 func (s *statusCollection) findProblems(status *Status) []health.Problem {
 	problems, reports := findPartitionProblems(status), s.collectHealth()
-	_, targetCount := countTargets(s.table.ListNodes(), func(record *pb.NodeRecord) bool {
+	activeCount, targetCount := countTargets(s.table.ListNodes(), func(record *pb.NodeRecord) bool {
 		report, isUp := reports[record.Id]
 		return isUp && !health.IsDiskFull(report)
 	})
+	if status.UnderReplicatedPartitionCount > 0 && activeCount >= pb.ReplicationFactor && activeCount < status.ReplicaCount {
+		problems = append(problems, health.Problem{Kind: health.KindUnderReplicated, Message: fmt.Sprintf(
+			"the setting replicas is %d, and only %d nodes remain: add nodes, or run `telwick cluster set replicas 3`", status.ReplicaCount, activeCount)})
+	}
 	if status.UnavailablePartitionCount > 0 && len(s.findMinorityNodes(nil)) > 0 {
 		problems = append(problems, health.Problem{Kind: health.KindUnavailable,
 			Message: "over half of the nodes do not answer, and the others serve only while they reach half of the cluster: start more nodes"})
@@ -34,8 +38,8 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down: it does not answer at %s", node.Address))
 		case node.State == StateDown:
 			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down or unreachable from here: it does not answer at %s", node.Address))
-		case node.State == StateDraining && targetCount < pb.ReplicationFactor:
-			problems = append(problems, newBlockedDecommissionProblem(node.ID, targetCount))
+		case node.State == StateDraining && targetCount < status.ReplicaCount:
+			problems = append(problems, newBlockedDecommissionProblem(node.ID, status.ReplicaCount, targetCount))
 		}
 		for _, alarm := range node.Alarms {
 			problems = append(problems, health.NewProblem(health.KindAlarm, node.ID, "has an alarm: %s", alarm))

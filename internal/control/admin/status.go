@@ -38,8 +38,12 @@ type Status struct {
 	// Problems is empty in a healthy cluster.
 	Problems       []health.Problem `json:"problems"`
 	PartitionCount int              `json:"partition_count"`
-	// A partition is under-replicated unless it has three voters or more, and all are up, in service, and keep up with the leader.
+	// ReplicaCount is the setting replicas.
+	ReplicaCount int `json:"replicas"`
+	// A partition is under-replicated unless it has ReplicaCount voters or more, and all are up, in service, and keep up with the leader.
 	UnderReplicatedPartitionCount int `json:"under_replicated_partition_count"`
+	// A partition is over-replicated if it has more than ReplicaCount voters, not counting a move's replacement of one.
+	OverReplicatedPartitionCount int `json:"over_replicated_partition_count"`
 	// A partition is unavailable unless it has a leader, and a majority of its voters is up.
 	UnavailablePartitionCount int `json:"unavailable_partition_count"`
 	// UnavailablePartitionIDs is in position order.

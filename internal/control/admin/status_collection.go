@@ -190,7 +190,7 @@ func (s *statusCollection) findClusterName() (name string) {
 func (s *statusCollection) summarize() *Status {
 	status := &Status{
 		Cuts: s.listCuts(), ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
-	status.ClusterName, status.Maintenance = s.findClusterName(), s.getMaintenance()
+	status.ClusterName, status.Maintenance, status.ReplicaCount = s.findClusterName(), s.getMaintenance(), setting.Replicas.Get(s.table)
 	status.FeatureLevel, status.MaxFeatureLevel = s.table.GetFeatureLevels().GetActive(), setting.MaxFeatureLevel.GetText(s.table)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {
@@ -199,7 +199,7 @@ func (s *statusCollection) summarize() *Status {
 		for _, nodeID := range partition.Replicas {
 			replicaCounts[nodeID]++
 		}
-		isAvailable, isUnderReplicated := s.assess(partition)
+		isAvailable, isUnderReplicated := s.assess(partition, status.ReplicaCount)
 		partition.IsUnderReplicated = isUnderReplicated
 		status.Partitions = append(status.Partitions, partition)
 		if !isAvailable {
@@ -208,6 +208,9 @@ func (s *statusCollection) summarize() *Status {
 		if isUnderReplicated {
 			status.UnderReplicatedPartitionCount++
 		}
+		if route.Partition.CountVoters() > status.ReplicaCount {
+			status.OverReplicatedPartitionCount++
+		}
 		if partition.Move != nil {
 			status.MovingPartitionCount++
 		}
@@ -215,7 +218,7 @@ func (s *statusCollection) summarize() *Status {
 	status.PartitionCount, status.UnavailablePartitionCount = len(status.Partitions), len(status.UnavailablePartitionIDs)
 	system := &status.SystemPartition
 	system.Partition = describePartition(s.table.GetRoute(pb.SystemPartitionID).GetPartition(), s.leaders[pb.SystemPartitionID])
-	system.IsAvailable, system.IsUnderReplicated = s.assess(system.Partition)
+	system.IsAvailable, system.IsUnderReplicated = s.assess(system.Partition, status.ReplicaCount)
 	for _, record := range s.table.ListNodes() {
 		node := s.describeNode(record)
 		node.ReplicaCount, node.LeaderCount = replicaCounts[record.Id], leaderCounts[record.Id]
@@ -242,7 +245,7 @@ func (s *statusCollection) findLeader(descriptor *pb.Descriptor) *pb.ReplicaRepo
 
 // assess requires every voter of a joint configuration, also the leaving one: without it, the old
 // half has no majority after another failure.
-func (s *statusCollection) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
+func (s *statusCollection) assess(partition Partition, replicaCount int) (isAvailable, isUnderReplicated bool) {
 	upCount, healthyCount := 0, 0
 	for _, nodeID := range partition.Replicas {
 		isUp := s.answers[nodeID] != nil && !s.isNodeLost(nodeID)
@@ -253,7 +256,7 @@ func (s *statusCollection) assess(partition Partition) (isAvailable, isUnderRepl
 			healthyCount++
 		}
 	}
-	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(pb.ReplicationFactor, len(partition.Replicas))
+	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(replicaCount, len(partition.Replicas))
 }
 
 // isReplicating reports whether a node's replica is in service, and receives and syncs its leader's writes.

@@ -22,7 +22,7 @@ func newCollection(servingNodeIDs ...uint64) *statusCollection {
 func TestVoterWithoutReplicaLeavesPartitionUnderReplicated(t *testing.T) {
 	s := newCollection(1, 2)
 	s.addAnswer(3, &pb.StatusReport{})
-	isAvailable, isUnderReplicated := s.assess(Partition{ID: 2, Leader: 1, Replicas: []uint64{1, 2, 3}})
+	isAvailable, isUnderReplicated := s.assess(Partition{ID: 2, Leader: 1, Replicas: []uint64{1, 2, 3}}, 3)
 	require.True(t, isAvailable)
 	require.True(t, isUnderReplicated)
 }
@@ -31,11 +31,11 @@ func TestJointConfigurationWithLostVoterIsUnderReplicated(t *testing.T) {
 	s := newCollection(2, 3, 4)
 	s.table.Apply(&pb.DirectoryUpdate{Nodes: []*pb.NodeRecord{{Id: 1, Membership: pb.Membership_MEMBERSHIP_LOST}}})
 	for _, leavingNodeID := range []uint64{1, 2} {
-		isAvailable, isUnderReplicated := s.assess(Partition{ID: 2, Leader: 4, Replicas: []uint64{1, 2, 3, 4}, Move: &Move{From: leavingNodeID, To: 3}})
+		isAvailable, isUnderReplicated := s.assess(Partition{ID: 2, Leader: 4, Replicas: []uint64{1, 2, 3, 4}, Move: &Move{From: leavingNodeID, To: 3}}, 3)
 		require.True(t, isAvailable)
 		require.True(t, isUnderReplicated, "node %d leaves", leavingNodeID)
 	}
-	_, isUnderReplicated := newCollection(1, 2, 3, 4).assess(Partition{ID: 2, Leader: 4, Replicas: []uint64{1, 2, 3, 4}, Move: &Move{From: 1, To: 3}})
+	_, isUnderReplicated := newCollection(1, 2, 3, 4).assess(Partition{ID: 2, Leader: 4, Replicas: []uint64{1, 2, 3, 4}, Move: &Move{From: 1, To: 3}}, 3)
 	require.False(t, isUnderReplicated)
 }
 

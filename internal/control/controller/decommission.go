@@ -16,9 +16,8 @@ func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record
 			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
 		}
 		if node.record.IsActive() {
-			if count := c.countOtherLiveNodesLocked(node); count < pb.ReplicationFactor {
-				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "without node %d the cluster has %d nodes that are up, and a partition needs %d; add a node first",
-					request.NodeId, count, pb.ReplicationFactor)
+			if err := c.checkDrainLocked(node); err != nil {
+				return err
 			}
 			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DRAINING)
 		}
@@ -29,15 +28,6 @@ func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record
 		return nil
 	})
 	return record, err
-}
-
-func (c *Controller) countOtherLiveNodesLocked(excluded *nodeState) (count int) {
-	for _, node := range c.nodes {
-		if node != excluded && node.record.IsActive() && !node.record.IsDown {
-			count++
-		}
-	}
-	return count
 }
 
 // Recommission makes a draining node active again, or a decommissioned one that still runs.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -37,14 +38,16 @@ func addsRedundancy(set pb.LeaseSet, record *pb.NodeRecord) bool {
 	return !isRedundant(set) && (!isInLargerZone || len(set) == 1)
 }
 
-// toleratesFailure reports whether the available members of set renew a lease without any one of them.
-func toleratesFailure(set pb.LeaseSet, isAvailable func(nodeID uint64) bool) bool {
+// toleratesFailures reports whether the available members of set renew a lease after as many failures as a partition
+// of replicaCount voters survives. For two failures, it ignores that both may be in one zone.
+func toleratesFailures(set pb.LeaseSet, replicaCount int, isAvailable func(nodeID uint64) bool) bool {
+	failureCount := replicaCount / 2
 	memberIDs := set.ListNodeIDs()
 	availableIDs := slices.DeleteFunc(slices.Clone(memberIDs), func(nodeID uint64) bool { return !isAvailable(nodeID) })
-	if 2*(len(availableIDs)-1) >= len(memberIDs) {
+	if 2*(len(availableIDs)-failureCount) >= len(memberIDs) {
 		return true
 	}
-	return len(availableIDs) > 0 && !slices.ContainsFunc(availableIDs, func(failedID uint64) bool {
+	return failureCount == 1 && len(availableIDs) > 0 && !slices.ContainsFunc(availableIDs, func(failedID uint64) bool {
 		return !set.CanRenew(func(nodeID uint64) bool { return nodeID != failedID && isAvailable(nodeID) })
 	})
 }
@@ -60,11 +63,11 @@ func (c *Controller) isAvailableLocked(nodeID uint64) bool {
 }
 
 // reviewLeaseMembershipLocked reports whether plans must wait for a change of the membership. Repairs would otherwise
-// make the cluster look redundant while the loss of one node still ends every lease, or needs a new cluster ID.
+// make the cluster look redundant while a loss that its partitions survive still ends every lease, or needs a new cluster ID.
 func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (mustWait bool) {
 	committed := l.config.Router.Table.GetLeaseMembership()
 	lacksRedundancy := slices.ContainsFunc([]pb.LeaseSet{committed.GetMembers(), committed.GetFormerMembers()}, func(set pb.LeaseSet) bool {
-		return len(set) > 0 && (!isRedundant(set) || !toleratesFailure(set, l.isAvailableLocked))
+		return len(set) > 0 && (!isRedundant(set) || !toleratesFailures(set, setting.Replicas.Get(l.table), l.isAvailableLocked))
 	})
 	isDue := lacksRedundancy || now.Sub(l.membershipReviewTime) >= membershipReviewInterval
 	if isDue && feature.Level(l.table.GetFeatureLevels().GetActive()) >= feature.Level2 {
@@ -147,10 +150,13 @@ func (c *Controller) chooseLeaseMembersLocked(current *pb.LeaseMembership, mapHo
 	var upMembers, downMembers, emptyCandidates []*pb.NodeRecord
 	// dataMargin is how many more of upMembers hold data than do not.
 	addedCount, dataMargin := 0, 0
-	// vacancyCount new nodes need no minMemberUptime, because the members that they replace are known.
+	// vacancyCount new nodes need no minMemberUptime, because the members that they replace are known, or five voters need them.
 	vacancyCount := 0
-	if !toleratesFailure(current.Members, c.isAvailableLocked) {
+	if replicaCount := setting.Replicas.Get(c.table); !toleratesFailures(current.Members, replicaCount, c.isAvailableLocked) {
 		vacancyCount = len(slices.DeleteFunc(slices.Clone(memberIDs), c.isAvailableLocked))
+		if replicaCount > minRedundantMemberCount {
+			vacancyCount += max(replicaCount-len(memberIDs), 0)
+		}
 	}
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
 		node := c.nodes[nodeID]

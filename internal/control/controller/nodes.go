@@ -110,6 +110,9 @@ func (c *Controller) SetSetting(ctx context.Context, request *pb.SettingRequest)
 		if err := c.checkFeatureLimitLocked(request); err != nil {
 			return err
 		}
+		if err := c.checkReplicaCountLocked(request); err != nil {
+			return err
+		}
 		if err := c.checkReadOnlyGenerationLocked(request.ReadOnlyGeneration); err != nil {
 			return err
 		}

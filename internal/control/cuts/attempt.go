@@ -3,7 +3,6 @@ package cuts
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,8 +20,6 @@ const (
 	// A node that lacks a pin answers after firstPinTimeout, which admits a standby's delay, and then after twice as long each time.
 	firstPinTimeout = 300 * time.Millisecond
 	pinRoundCount   = 4
-	// requiredPinCount nodes hold each position of a cut.
-	requiredPinCount = 2
 )
 
 func (c *Coordinator) runAttempts(ctx context.Context) error {
@@ -46,10 +43,9 @@ type attempt struct {
 	routing *routing
 	pauseID uint64
 	// isShared holds for all cuts or none, since the nodes limit the pauses and pins of each kind separately.
-	isShared bool
-	leases   *pb.CutLeases
-	// pinCount is requiredPinCount, unless the cluster has fewer nodes.
-	pinCount       int
+	isShared       bool
+	leases         *pb.CutLeases
+	pinCounts      *pinCounts
 	cuts           []*attemptedCut
 	decisionTime   time.Time
 	longestPauseUs int64
@@ -66,7 +62,8 @@ type attemptedCut struct {
 
 // startAttempt takes the waiting requests of the first one's kind. Every write that was acknowledged before one of them precedes the pause.
 func (c *Coordinator) startAttempt() *attempt {
-	a := &attempt{routing: c.fanOut.newRouting(), pauseID: rand.Uint64() | 1, pinCount: min(requiredPinCount, len(c.fanOut.listMemberIDs()))}
+	a := &attempt{routing: c.fanOut.newRouting(), pauseID: rand.Uint64() | 1}
+	a.pinCounts = newPinCounts(c.config.Router.Table.FindRoutes(position.All()), len(c.fanOut.listMemberIDs()))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	waiting := c.waiting
@@ -167,14 +164,14 @@ func (a *attempt) waitForPins(ctx context.Context, nodeIDs []uint64) {
 		checkedCount := -1
 		isComplete := func(results []*pb.CutStepResult) bool {
 			if len(results) != checkedCount {
-				pinned, checkedCount = findCovered(results, (*pb.CutStepResult).GetIntervals, a.pinCount), len(results)
+				pinned, checkedCount = a.pinCounts.findCovered(results, (*pb.CutStepResult).GetIntervals), len(results)
 			}
 			return !slices.ContainsFunc(remaining.Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) })
 		}
 		results := a.routing.runUntil(ctx, step, nodeIDs, timeout+stepTimeout, isComplete)
 		answers, failure := separateFailures(results)
 		if isComplete(results) || round == pinRoundCount {
-			a.failUncovered(pinned, fmt.Sprintf("has fewer than %d pins", a.pinCount), failure)
+			a.failUncovered(pinned, "has too few pins", failure)
 			return
 		}
 		nodeIDs = listNodeIDs(answers)

@@ -5,7 +5,7 @@
 //  1. Prepare: the nodes get the leases of the new cuts, and say what they lead and whether they have room.
 //  2. Pause: the leaders stop proposing writes. The moment at which all have replied is the decision.
 //  3. Resume: each node that replied before the decision logs the cut where it has led throughout, and goes on.
-//  4. List the pins, until two nodes have each position. Only then is the cut stored and returned.
+//  4. List the pins, until two of three voters, or three of five, have each position. Only then is the cut stored and returned.
 //
 // Invariant: in every log that has the cut's entry, the earlier entries were created before the decision, and the
 // later ones after it. A deposed leader, a split or a timeout can leave an interval without a pin, which fails the

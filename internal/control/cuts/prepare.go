@@ -90,7 +90,7 @@ func (p *preparation) needsAnyNode(missingNodeIDs []uint64) bool {
 			}
 			isAnyMissing = isAnyMissing || slices.Contains(missingNodeIDs, member.NodeId)
 		}
-		return isAnyMissing && answerCount < requiredPinCount
+		return isAnyMissing && answerCount < countRequiredPins(route)
 	})
 }
 
@@ -136,7 +136,7 @@ func (a *attempt) checkLimits(nodes []*pb.CutStepResult) {
 	})
 }
 
-// checkRoom fails a cut if two replicas of a position lack room, since the third could not outlast a failure.
+// checkRoom fails a cut if as many replicas of a position lack room as it requires pins: two of three, or three of five.
 // One suffices for a shared cut, because its failure frees the room.
 func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
 	getRefusal := (*pb.CutStepResult).GetLongRefusal
@@ -144,11 +144,10 @@ func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
 		getRefusal = (*pb.CutStepResult).GetShortRefusal
 	}
 	refusing := selectResults(nodes, func(node *pb.CutStepResult) bool { return getRefusal(node) != "" })
-	refusalCount := a.pinCount
+	refused := a.pinCounts.findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals)
 	if a.isShared {
-		refusalCount = 1
+		refused = findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, 1)
 	}
-	refused := findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, refusalCount)
 	a.failSelected(func(cut *attemptedCut) error {
 		if cut.record.IsShort != isShort || !refused.Overlaps(cut.interval) {
 			return nil

@@ -54,23 +54,22 @@ func hasOverlap(encoded []byte, positions *position.Set) bool {
 	return slices.ContainsFunc(pb.AppendIntervals(nil, encoded), positions.Overlaps)
 }
 
-// findCovered returns the positions that are in the set which getSet selects of at least nodeCount results. nodeCount is 1 or 2.
+// findCovered returns the positions that are in the set which getSet selects of at least nodeCount results.
 func findCovered(results []*pb.CutStepResult, getSet func(*pb.CutStepResult) []byte, nodeCount int) *position.Set {
 	var intervals []position.Interval
 	for _, result := range results {
 		intervals = pb.AppendIntervals(intervals, getSet(result))
 	}
 	slices.SortFunc(intervals, func(a, b position.Interval) int { return a.Start.Compare(b.Start) })
-	covered := &position.Set{}
-	// The intervals of one node are disjoint, so any overlap with the earlier ones is on a second node.
-	var maxEnd position.Position
+	// maxEnds holds the nodeCount greatest ends so far, in ascending order. The intervals of one node are
+	// disjoint, so those that extend beyond the current start are on different nodes.
+	covered, maxEnds := &position.Set{}, make([]position.Position, nodeCount)
 	for _, interval := range intervals {
-		part := interval
-		if nodeCount > 1 {
-			part.End = position.Min(part.End, maxEnd)
+		if maxEnds[0].Less(interval.End) {
+			maxEnds[0] = interval.End
+			slices.SortFunc(maxEnds, position.Position.Compare)
 		}
-		covered.Add(part)
-		maxEnd = position.Max(maxEnd, interval.End)
+		covered.Add(position.Interval{Start: interval.Start, End: maxEnds[0]})
 	}
 	return covered
 }

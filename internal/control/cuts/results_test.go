@@ -30,11 +30,11 @@ func TestFindCoveredCountsNodes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 500 {
 		var counts [partitionCount]int
-		results := placeRandomly(random, 4, partitionCount, func(partition int) int {
-			counts[partition] = random.IntN(4)
+		results := placeRandomly(random, 6, partitionCount, func(partition int) int {
+			counts[partition] = random.IntN(6)
 			return counts[partition]
 		})
-		for nodeCount := 1; nodeCount <= 2; nodeCount++ {
+		for nodeCount := 1; nodeCount <= 3; nodeCount++ {
 			expected := &position.Set{}
 			for partition, count := range counts {
 				if count >= nodeCount {
@@ -43,6 +43,21 @@ func TestFindCoveredCountsNodes(t *testing.T) {
 			}
 			require.Equal(t, expected.Intervals(), findCovered(results, (*pb.CutStepResult).GetIntervals, nodeCount).Intervals())
 		}
+	}
+}
+
+func TestEachPartitionRequiresThePinsOfItsOwnVoters(t *testing.T) {
+	voterCounts := []int{1, 3, 4, 5}
+	var routes []*pb.Route
+	for index, count := range voterCounts {
+		interval := position.Segment(uint64(index), uint64(len(voterCounts)))
+		routes = append(routes, &pb.Route{Partition: pb.NewDescriptor(uint64(index+2), interval, []uint64{1, 2, 3, 4, 5}[:count])})
+	}
+	upToFourVoters := position.Interval{End: routes[3].Partition.Interval().Start}
+	for pinCount, expected := range map[int]*position.Set{1: {}, 2: position.NewSet(upToFourVoters), 3: position.NewSet(position.All())} {
+		results := placeRandomly(rand.New(rand.NewPCG(1, 1)), 5, len(routes), func(int) int { return pinCount })
+		actual := newPinCounts(routes, 5).findCovered(results, (*pb.CutStepResult).GetIntervals)
+		require.ElementsMatch(t, expected.Intervals(), actual.Intervals(), "%d pins", pinCount)
 	}
 }
 

@@ -321,6 +321,9 @@ func (m *Member) GetMaxAtomicTagSize() int64 {
 	return setting.MaxAtomicTagSize.Get(m.relay.Table)
 }
 
+// GetReplicaCount returns the setting replicas.
+func (m *Member) GetReplicaCount() int { return setting.Replicas.Get(m.relay.Table) }
+
 // GetSplitSize returns the setting split-size.
 func (m *Member) GetSplitSize() int64 { return setting.SplitSize.Get(m.relay.Table) }
 

@@ -66,7 +66,8 @@ var (
 func List() []Definition {
 	return []Definition{
 		AutoRecoverAfter.Definition, Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxAtomicTagSize.Definition,
-		MaxCutAge.Definition, MaxFeatureLevel.Definition, MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition, WriteLatencyTarget.Definition,
+		MaxCutAge.Definition, MaxFeatureLevel.Definition, MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, Replicas.Definition,
+		SplitSize.Definition, WriteLatencyTarget.Definition,
 	}
 }
 
@@ -188,7 +189,7 @@ func parseFeatureLevel(text string) (feature.Level, error) {
 
 func parseReplicaCount(text string) (int, error) {
 	count, err := strconv.Atoi(text)
-	if err != nil || (count != 3 && count != 5) {
+	if err != nil || (count != pb.ReplicationFactor && count != pb.MaxReplicationFactor) {
 		return 0, errors.New("expected 3 or 5")
 	}
 	return count, nil

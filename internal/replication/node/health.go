@@ -192,7 +192,7 @@ func (l *loop) checkSpace(g *group.Group, request *pb.WriteRequest) error {
 
 // isSuspended reports whether message is from a leader to a follower whose disk must receive no entries.
 func (l *loop) isSuspended(g *group.Group, message group.Message) bool {
-	return l.health.DecidePuts(g.Descriptor()).SuspendedNodeID == message.NodeID && message.Raft != nil && g.IsLeader()
+	return slices.Contains(l.health.DecidePuts(g.Descriptor()).SuspendedNodeIDs, message.NodeID) && message.Raft != nil && g.IsLeader()
 }
 
 func (l *loop) hasSpaceForSnapshot(descriptor *pb.Descriptor, size uint64) bool {
