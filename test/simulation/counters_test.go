@@ -47,7 +47,7 @@ var requiredCounters = []string{
 	"failed syncs",
 	"complete scans",
 	"change pages with deleted keys", "change pages with unchanged keys",
-	"fault: permanent loss of 1",
+	"fault: permanent loss of 1 of 3",
 	"admin recover", "admin recover --new-cluster-id", "returns after a recovery", "faults at a step of a recovery",
 	"recovered intervals with quorum present", "recovered intervals with quorum lost",
 }

@@ -42,7 +42,7 @@ func (i *injector) declareLost(ctx context.Context, m *machine) bool {
 // cancel the drain. It outlasts the other faults if it must.
 func (i *injector) decommission(ctx context.Context, m *machine) bool {
 	nodeID := i.findNodeID(ctx, m)
-	if nodeID == 0 || len(i.machines) <= pb.ReplicationFactor || i.isDecommissioning.Swap(true) {
+	if nodeID == 0 || len(i.machines) <= i.config.getMaxReplicaCount() || i.isDecommissioning.Swap(true) {
 		return false
 	}
 	defer i.isDecommissioning.Store(false)

@@ -72,8 +72,7 @@ func (i *injector) checkOldDiskWithMarker() error {
 	if err != nil {
 		return err
 	}
-	voters := i.pickVoters(status)
-	newer, restored, lagging := voters[0], voters[1], voters[2]
+	newer, restored, lagging := i.divideVoters(i.pickVoters(status))
 	isBlockSnapshot := i.random.IntN(2) == 0 && !i.isMarkerOnDiskRefused(restored)
 	if err := i.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		return err
@@ -82,18 +81,18 @@ func (i *injector) checkOldDiskWithMarker() error {
 	if !isBlockSnapshot {
 		markers.FileID++
 	}
-	lagging.kill()
+	runForEach(lagging, (*machine).kill)
 	if err := i.checkService(failoverTimeout); err != nil {
 		return err
 	}
-	newer.kill()
-	defer newer.start()
+	runForEach(newer, (*machine).kill)
+	defer startMachines(newer)
 	restored.kill()
 	restored.replaceDisk(image)
 	restored.markers = markers
 	restored.start()
-	lagging.start()
-	return i.checkWaitForNode(newer.findNode(status).ID)
+	startMachines(lagging)
+	return i.checkWaitForNode(listNodeIDs(newer, status)...)
 }
 
 // isMarkerOnDiskRefused restarts m with its marker on a disk, and moves the marker back if the process exits.

@@ -10,7 +10,6 @@ import (
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (
@@ -104,36 +103,48 @@ func (i *injector) failDuringChanges(fail func()) {
 	fail()
 }
 
-// newFailoverScenario requires that the failure of one node costs no availability, and that the
-// status shows one of problemKinds for it, if any is given.
+// newFailoverScenario is checkFailover for as many nodes as a partition can lose.
 func newFailoverScenario(begin nodeFailure, problemKinds ...health.Kind) scenario {
-	return func(i *injector) error {
-		m := pick(i.random, i.machines...)
-		nodeID := i.findNodeID(i.t.Context(), m)
-		var end func()
-		i.failDuringChanges(func() {
+	return func(i *injector) error { return i.checkFailover(i.countToleratedFailures(), begin, problemKinds...) }
+}
+
+// checkFailover requires that the failure of nodeCount nodes costs no availability, and that the
+// status shows one of problemKinds for each, if any is given.
+func (i *injector) checkFailover(nodeCount int, begin nodeFailure, problemKinds ...health.Kind) error {
+	machines := i.shuffleMachines()[:nodeCount]
+	var nodeIDs []uint64
+	for _, m := range machines {
+		nodeIDs = append(nodeIDs, i.findNodeID(i.t.Context(), m))
+	}
+	var ends []func()
+	i.failDuringChanges(func() {
+		for _, m := range machines {
 			i.logger.Info("FAULT failure of one node", "host", m.name)
-			end = begin(i, m)
-		})
-		defer end()
-		if err := i.checkService(failoverTimeout); err != nil || len(problemKinds) == 0 {
-			return err
+			ends = append(ends, begin(i, m))
 		}
-		_, err := i.waitForStatus(detectionTimeout, fmt.Sprintf("node %d has one of the problems %v", nodeID, problemKinds), func(status *admin.Status) bool {
+	})
+	for _, end := range ends {
+		defer end()
+	}
+	if err := i.checkService(failoverTimeout); err != nil || len(problemKinds) == 0 {
+		return err
+	}
+	_, err := i.waitForStatus(detectionTimeout, fmt.Sprintf("each of nodes %v has one of the problems %v", nodeIDs, problemKinds), func(status *admin.Status) bool {
+		return !slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool {
 			// No peer relays the report of a node without replicas, so a blocked one shows as unreachable.
 			hasPeers := isVoter(status, nodeID)
-			return slices.ContainsFunc(status.Problems, func(p health.Problem) bool {
+			return !slices.ContainsFunc(status.Problems, func(p health.Problem) bool {
 				return p.NodeID == nodeID && (slices.Contains(problemKinds, p.Kind) || (!hasPeers && p.Kind == health.KindDown))
 			})
 		})
-		return err
-	}
+	})
+	return err
 }
 
 // checkFullDisk requires a failover if another node can take the replicas, and otherwise that deletes work.
 func (i *injector) checkFullDisk() error {
-	if len(i.machines) > pb.ReplicationFactor {
-		return newFailoverScenario((*injector).beginFullDisk, health.KindDiskFull)(i)
+	if spareCount := len(i.machines) - i.replicaCount; spareCount > 0 {
+		return i.checkFailover(min(spareCount, i.countToleratedFailures()), (*injector).beginFullDisk, health.KindDiskFull)
 	}
 	defer i.beginFullDisk(pick(i.random, i.machines...))()
 	time.Sleep(drawDuration(i.random, failoverTimeout))

@@ -99,10 +99,10 @@ func (i *injector) checkUndeclaredFork() error {
 		return err
 	}
 	voters := i.listVoters(status, forkedKey)
-	newer, resumed, lagging := voters[0], voters[1], voters[2]
+	newer, resumed, lagging := i.divideVoters(voters)
 	time.Sleep(2 * time.Second) // Every replica then has every write.
 	image, markers := resumed.disk.CloneWithCache(), resumed.markers.Clone()
-	lagging.kill()
+	runForEach(lagging, (*machine).kill)
 	if _, err := i.putForkedKey(failoverTimeout, "lost"); err != nil {
 		return fmt.Errorf("put beside a dead node: %w", err)
 	}
@@ -112,11 +112,11 @@ func (i *injector) checkUndeclaredFork() error {
 	}
 	time.Sleep(time.Second)
 	i.invariants.Stop()
-	newer.kill()
+	runForEach(newer, (*machine).kill)
 	resumed.kill()
 	resumed.replaceDisk(image)
 	resumed.markers = markers
-	startMachines([]*machine{resumed, lagging})
+	startMachines(append([]*machine{resumed}, lagging...))
 	value, err := i.getForkedKey(resumeTimeout)
 	isForked := err == nil && value == ""
 	if isForked {
@@ -126,7 +126,7 @@ func (i *injector) checkUndeclaredFork() error {
 		}
 		time.Sleep(time.Second)
 	}
-	newer.start()
+	startMachines(newer)
 	if err := i.recoverForks(status, isForked); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
@@ -24,13 +23,12 @@ func (i *injector) checkOldDiskWithoutNewerReplica() error {
 	if err != nil {
 		return err
 	}
-	voters := i.pickVoters(status)
-	newer, restored, lagging := voters[0], voters[1], voters[2]
-	image, newerID := i.copyDiskWithEvidence(restored, newer), newer.findNode(status).ID
+	newer, restored, lagging := i.divideVoters(i.pickVoters(status))
+	image, newerIDs := i.copyDiskWithEvidence(restored, newer), listNodeIDs(newer, status)
 	if err := i.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		return err
 	}
-	lagging.stopRandomly()
+	runForEach(lagging, (*machine).stopRandomly)
 	time.Sleep(drawDuration(i.random, pick(i.random, 0, 2*minOutageDuration)))
 	if i.random.IntN(4) == 0 {
 		image = restored.copyDisk()
@@ -38,27 +36,27 @@ func (i *injector) checkOldDiskWithoutNewerReplica() error {
 	if err := i.checkService(failoverTimeout); err != nil {
 		return err
 	}
-	newer.stopRandomly()
-	defer newer.start()
+	runForEach(newer, (*machine).stopRandomly)
+	defer startMachines(newer)
 	restored.stopRandomly()
 	restored.replaceDisk(image)
 	restored.start()
-	lagging.start()
-	if err := i.checkWaitForNode(newerID); err != nil {
+	startMachines(lagging)
+	if err := i.checkWaitForNode(newerIDs...); err != nil {
 		return err
 	}
-	if i.admin.DeclareLost(i.t.Context(), newerID) == nil {
+	if newerID := newerIDs[0]; i.admin.DeclareLost(i.t.Context(), newerID) == nil {
 		return fmt.Errorf("node %d was declared lost, although it has the only copy of some writes", newerID)
 	}
 	return nil
 }
 
-// copyDiskWithEvidence returns an image of m, which may record a clean stop or an outage of peer. Both
-// let a restart proceed without peer, and neither holds any longer once the two machines run again.
-func (i *injector) copyDiskWithEvidence(m, peer *machine) *simdisk.Disk {
+// copyDiskWithEvidence returns an image of m, which may record a clean stop or an outage of peers. Both
+// let a restart proceed without peers, and neither holds any longer once the machines run again.
+func (i *injector) copyDiskWithEvidence(m *machine, peers []*machine) *simdisk.Disk {
 	if i.random.IntN(2) == 0 {
-		peer.stopRandomly()
-		defer peer.start()
+		runForEach(peers, (*machine).stopRandomly)
+		defer startMachines(peers)
 		time.Sleep(minOutageDuration)
 	}
 	if i.random.IntN(2) == 0 {
@@ -68,11 +66,11 @@ func (i *injector) copyDiskWithEvidence(m, peer *machine) *simdisk.Disk {
 	return m.copyDisk()
 }
 
-// checkOldDiskBesideOutdatedNode replaces two voters of a partition in turn: one that is cut off, and
-// one that is destroyed. The third then starts on a disk from before that, and reaches only those two.
+// checkOldDiskBesideOutdatedNode replaces voters of a partition in turn: a minority that is cut off, and
+// one that is destroyed. Another then starts on a disk from before that, and reaches only those.
 // The invariants and the history show whether they revive the old voters.
 func (i *injector) checkOldDiskBesideOutdatedNode() error {
-	if len(i.machines) < pb.ReplicationFactor+2 {
+	if len(i.machines) < i.replicaCount+i.countToleratedFailures()+1 {
 		return errNotApplicable
 	}
 	if err := i.setDeadAfter("2s"); err != nil {
@@ -82,12 +80,15 @@ func (i *injector) checkOldDiskBesideOutdatedNode() error {
 	if err != nil {
 		return err
 	}
-	voters := i.pickVoters(status)
-	outdated, destroyed, restored := voters[0], voters[1], voters[2]
+	outdated, destroyed, others := i.divideVoters(i.pickVoters(status))
+	restored := others[0]
+	voters := append(outdated, destroyed, restored)
 	image, destroyedID := restored.copyDisk(), destroyed.findNode(status).ID
-	i.blockBetween([]*machine{outdated})
-	if err := i.waitForReplacement(outdated.findNode(status).ID); err != nil {
-		return err
+	i.blockBetween(outdated)
+	for _, nodeID := range listNodeIDs(outdated, status) {
+		if err := i.waitForReplacement(nodeID); err != nil {
+			return err
+		}
 	}
 	destroyed.crash(i.drawCrashKind())
 	destroyed.replaceDisk(destroyed.newEmptyDisk())
@@ -101,7 +102,7 @@ func (i *injector) checkOldDiskBesideOutdatedNode() error {
 		i.blockLink(verifierHost, other.name)
 	}
 	if i.random.IntN(2) == 0 {
-		_ = i.declareLostThrough(i.t.Context(), outdated, destroyed, destroyedID) // Either outcome must be safe.
+		_ = i.declareLostThrough(i.t.Context(), outdated[0], destroyed, destroyedID) // Either outcome must be safe.
 	}
 	destroyed.start()
 	restored.start()

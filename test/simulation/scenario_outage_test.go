@@ -56,12 +56,12 @@ func (i *injector) checkTwoOutagesInARow() error {
 	stopSecond := pick(i.random, (*machine).terminate, (*machine).kill)
 	switch i.random.IntN(3) {
 	case 0:
-		stopAtOnce(first, pick(i.random, (*machine).terminate, (*machine).kill))
+		runForEach(first, pick(i.random, (*machine).terminate, (*machine).kill))
 	case 1:
 		i.blockBetween(first)
 		endFirst = i.network.Heal
 	default:
-		stopAtOnce(first, func(m *machine) { m.process.pause() })
+		runForEach(first, func(m *machine) { m.process.pause() })
 		stopSecond = (*machine).kill // A clean stop could outlast maxPauseDuration.
 		maxDuration, endFirst = maxPauseDuration, func() {
 			for _, m := range first {
@@ -71,7 +71,7 @@ func (i *injector) checkTwoOutagesInARow() error {
 	}
 	endTime := time.Now().Add(minOutageDuration + drawDuration(i.random, maxDuration-minOutageDuration))
 	time.Sleep(minOutageDuration/2 + drawDuration(i.random, time.Until(endTime)-minOutageDuration/2))
-	stopAtOnce(second, stopSecond)
+	runForEach(second, stopSecond)
 	defer startMachines(second)
 	time.Sleep(time.Until(endTime))
 	endFirst()
@@ -90,7 +90,7 @@ func (i *injector) checkRestartOfBareQuorum() error {
 			absent = append(absent, m)
 		}
 	}
-	stopAtOnce(i.machines, (*machine).terminate)
+	runForEach(i.machines, (*machine).terminate)
 	startMachines(i.listOtherMachines(absent...))
 	defer startMachines(absent)
 	return i.checkService(resumeTimeout)
@@ -111,14 +111,13 @@ func (i *injector) checkPowerLossAfterStart() error {
 	if err != nil {
 		return err
 	}
-	voters := i.pickVoters(status)
-	dead, restarted := voters[0], voters[1]
-	if !i.hasEnoughWitnesses(restarted, i.listOtherMachines(dead)) {
+	dead, restarted, _ := i.divideVoters(i.pickVoters(status))
+	if !i.hasEnoughWitnesses(restarted, i.listOtherMachines(dead...)) {
 		return errNotApplicable
 	}
 	restarted.kill()
-	dead.stopRandomly()
-	defer dead.start()
+	runForEach(dead, (*machine).stopRandomly)
+	defer startMachines(dead)
 	time.Sleep(minOutageDuration + drawDuration(i.random, 3*minOutageDuration))
 	restarted.start()
 	if err := i.checkService(resumeTimeout); err != nil {
@@ -146,7 +145,7 @@ func (i *injector) checkZoneRebootBesideDeadNode() error {
 	dead.stopRandomly()
 	defer dead.start()
 	time.Sleep(minOutageDuration)
-	stopAtOnce(rebooted, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
+	runForEach(rebooted, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
 	time.Sleep(drawDuration(i.random, 2*minOutageDuration))
 	startMachines(rebooted)
 	return i.checkService(resumeTimeout)

@@ -16,7 +16,7 @@ import (
 func init() {
 	scenarios["recovery under faults after a power loss of all"] = (*injector).checkRecoveryUnderFaults
 	scenarios["recovery from an old disk, and the return of lost splits and moves"] = (*injector).checkRecoveryFromOldDisk
-	scenarios["recovery beside a running pair"] = (*injector).checkRecoveryBesideRunningPair
+	scenarios["recovery beside a running quorum"] = (*injector).checkRecoveryBesideRunningQuorum
 	requireScenario("recovery under faults after a power loss of all")
 }
 
@@ -37,7 +37,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 	time.Sleep(8 * time.Second) // A node that has just joined then counts for the guard.
 	absent := i.pickVoters(before)[0]
 	present := i.listOtherMachines(absent)
-	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
+	i.restartAllBut([]*machine{absent}, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
 	absent.distrustDisk()
 	if err := i.checkWaitForNode(absent.findNode(before).ID); err != nil {
 		return err
@@ -118,29 +118,30 @@ func (i *injector) checkRecoveryFromOldDisk() error {
 	if err != nil {
 		return err
 	}
-	voters := i.pickVoters(status)
-	newer, restored, lagging := voters[0], voters[1], voters[2]
+	newer, restored, lagging := i.divideVoters(i.pickVoters(status))
 	time.Sleep(2 * time.Second) // Every replica then has every write.
 	image := restored.copyDisk()
-	lagging.stopRandomly()
+	runForEach(lagging, (*machine).stopRandomly)
 	i.invariants.Stop()
 	i.failDuringChanges(func() {
 		time.Sleep(drawDuration(i.random, 3*time.Second))
-		newer.stopRandomly()
+		runForEach(newer, (*machine).stopRandomly)
 		restored.stopRandomly()
 	})
-	newer.distrustDisk()
+	for _, m := range newer {
+		m.distrustDisk()
+	}
 	restored.replaceDisk(image)
 	restored.start()
-	lagging.start()
+	startMachines(lagging)
 	time.Sleep(resumeTimeout)
-	if err := i.recoverWithEitherClusterID(i.acceptOnlyAbsent(status, newer)); err != nil && !errors.Is(err, pb.ErrNothingToRecover) {
+	if err := i.recoverWithEitherClusterID(i.acceptOnlyAbsent(status, newer...)); err != nil && !errors.Is(err, pb.ErrNothingToRecover) {
 		return fmt.Errorf("recover: %w", err)
 	}
 	if err := i.checkService(rebuildTimeout); err != nil {
 		return err
 	}
-	i.failDuringChanges(func() { i.startReturning(newer) })
+	i.failDuringChanges(func() { runForEach(newer, i.startReturning) })
 	// The invariants cannot start in the middle of a move.
 	if _, err := i.freezePlacement(); err != nil {
 		return err
@@ -159,29 +160,29 @@ func (i *injector) startReturning(m *machine) {
 	}
 }
 
-// checkRecoveryBesideRunningPair cuts two voters off, which remain a quorum. A recovery of the others must be refused, or must
-// have stopped the pair: the history shows whether a client that reaches only those two then gets an answer.
-func (i *injector) checkRecoveryBesideRunningPair() error {
+// checkRecoveryBesideRunningQuorum cuts a quorum of voters off. A recovery of the others must be refused, or must
+// have stopped the quorum: the history shows whether a client that reaches only those then gets an answer.
+func (i *injector) checkRecoveryBesideRunningQuorum() error {
 	status, err := i.freezeReplicas()
 	if err != nil {
 		return err
 	}
-	pair := i.pickVoters(status)[:2]
-	others := i.listOtherMachines(pair...)
+	quorum := i.pickVoters(status)[:i.countToleratedFailures()+1]
+	others := i.listOtherMachines(quorum...)
 	time.Sleep(2 * time.Second) // Every replica then has every write.
 	defer i.network.Heal()
-	i.blockBetween(pair)
-	for _, m := range pair {
+	i.blockBetween(quorum)
+	for _, m := range quorum {
 		i.blockLink("operator-of-recoveries", m.name)
 	}
 	time.Sleep(3 * time.Second)
 	if err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
-		i.count("recoveries refused beside a running pair")
+		i.count("recoveries refused beside a running quorum")
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("recover: %w", err)
 	}
-	for _, m := range pair {
+	for _, m := range quorum {
 		m.maySetDataAside.Store(true)
 	}
 	if err := i.checkServiceThrough(others, rebuildTimeout); err != nil {
@@ -190,6 +191,6 @@ func (i *injector) checkRecoveryBesideRunningPair() error {
 	for _, m := range others {
 		i.blockLink(verifierHost, m.name)
 	}
-	_ = i.checkServiceThrough(pair, resumeTimeout) // A refusal is correct.
+	_ = i.checkServiceThrough(quorum, resumeTimeout) // A refusal is correct.
 	return nil
 }

@@ -75,7 +75,7 @@ func (i *injector) checkRestartsBesideDeadNode() error {
 			return fmt.Errorf("after the restart of %s: %w", m.name, err)
 		}
 	}
-	if len(i.machines)-len(dead) >= pb.ReplicationFactor {
+	if len(i.machines)-len(dead) >= i.replicaCount {
 		if err := i.setDeadAfter("2s"); err != nil {
 			return err
 		}
@@ -120,12 +120,12 @@ func (i *injector) hasEnoughWitnesses(m *machine, survivors []*machine) bool {
 	return isSpread && len(witnesses) > min(2, (len(i.machines)-1)/2)
 }
 
-// pickFailureDomain returns the machines of a zone, or one machine if a partition needs more of that zone.
+// pickFailureDomain returns the machines of a zone, or as many as a partition can lose if it needs more of that zone.
 func (i *injector) pickFailureDomain(status *admin.Status) []*machine {
 	zone := pick(i.random, i.machines...).zone
 	machines := slices.DeleteFunc(i.shuffleMachines(), func(m *machine) bool { return m.zone != zone })
 	if !hasQuorumsWithout(machines, listAllPartitions(status), status) {
-		return machines[:1]
+		return machines[:min(len(machines), i.countToleratedFailures())]
 	}
 	return machines
 }
@@ -143,32 +143,32 @@ func hasQuorumsWithout(absent []*machine, partitions []admin.Partition, status *
 	})
 }
 
-// stopAtOnce calls stop for all of machines concurrently.
-func stopAtOnce(machines []*machine, stop func(*machine)) {
-	var stops sync.WaitGroup
+// runForEach calls action for all of machines concurrently.
+func runForEach(machines []*machine, action func(*machine)) {
+	var actions sync.WaitGroup
 	for _, m := range machines {
-		stops.Go(func() { stop(m) })
+		actions.Go(func() { action(m) })
 	}
-	stops.Wait()
+	actions.Wait()
 }
 
-// restartAllButOne calls stop for all machines at once, and starts all but absent.
-func (i *injector) restartAllButOne(absent *machine, stop func(*machine)) {
-	stopAtOnce(i.machines, stop)
-	for _, m := range i.listOtherMachines(absent) {
+// restartAllBut calls stop for all machines at once, and starts all but absent.
+func (i *injector) restartAllBut(absent []*machine, stop func(*machine)) {
+	runForEach(i.machines, stop)
+	for _, m := range i.listOtherMachines(absent...) {
 		time.Sleep(drawDuration(i.random, time.Second))
 		m.start()
 	}
 }
 
-// checkRestartOfAllButOne requires service after every process has ended, with no loss of power.
-func (i *injector) checkRestartOfAllButOne() error {
+// checkRestartOfAllButMinority requires service after every process has ended, with no loss of power.
+func (i *injector) checkRestartOfAllButMinority() error {
 	if _, err := i.freezePlacement(); err != nil {
 		return err
 	}
-	absent := pick(i.random, i.machines...)
-	i.restartAllButOne(absent, pick(i.random, (*machine).terminate, (*machine).kill))
-	defer absent.start()
+	absent := i.shuffleMachines()[:i.countToleratedFailures()]
+	i.restartAllBut(absent, pick(i.random, (*machine).terminate, (*machine).kill))
+	defer startMachines(absent)
 	return i.checkService(resumeTimeout)
 }
 
@@ -179,18 +179,18 @@ func (i *injector) checkPowerLossWithAbsentVoter() error {
 		return err
 	}
 	absent := i.pickVoters(status)[0]
-	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
+	i.restartAllBut([]*machine{absent}, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
 	defer absent.start()
 	return i.checkWaitForNode(absent.findNode(status).ID)
 }
 
-// checkWaitForNode requires that some partition refuses requests, and that the status names the node.
-func (i *injector) checkWaitForNode(nodeID uint64) error {
+// checkWaitForNode requires that some partition refuses requests, and that the status names one of nodeIDs.
+func (i *injector) checkWaitForNode(nodeIDs ...uint64) error {
 	if i.checkService(resumeTimeout) == nil {
-		return fmt.Errorf("every partition serves without node %d", nodeID)
+		return fmt.Errorf("every partition serves without nodes %v", nodeIDs)
 	}
-	_, err := i.waitForStatus(resumeTimeout, fmt.Sprintf("node %d is awaited", nodeID), func(status *admin.Status) bool {
-		return slices.Contains(status.AwaitedNodeIDs, nodeID)
+	_, err := i.waitForStatus(resumeTimeout, fmt.Sprintf("one of nodes %v is awaited", nodeIDs), func(status *admin.Status) bool {
+		return slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool { return slices.Contains(status.AwaitedNodeIDs, nodeID) })
 	})
 	return err
 }
@@ -200,8 +200,9 @@ func (i *injector) checkCrashAfterIsolation() error {
 	if _, err := i.freezePlacement(); err != nil {
 		return err
 	}
-	machines := i.shuffleMachines()
-	i.blockBetween(machines[:1])
+	machines, count := i.shuffleMachines(), i.countToleratedFailures()
+	isolated, crashed := machines[:count], machines[count:2*count]
+	i.blockBetween(isolated)
 	if err := i.checkService(failoverTimeout); err != nil {
 		return err
 	}
@@ -209,7 +210,9 @@ func (i *injector) checkCrashAfterIsolation() error {
 	i.logger.Info("FAULT block ended")
 	i.network.Heal()
 	time.Sleep(drawDuration(i.random, 3*time.Second))
-	machines[1].crash(i.drawCrashKind())
-	defer machines[1].start()
+	for _, m := range crashed {
+		m.crash(i.drawCrashKind())
+	}
+	defer startMachines(crashed)
 	return i.checkService(failoverTimeout)
 }

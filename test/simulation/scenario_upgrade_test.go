@@ -30,6 +30,7 @@ func init() {
 func (i *injector) checkUpgrade() error {
 	s := i.newSecondCluster("upgraded", upgradeFaults)
 	defer i.stopSecondCluster(s)
+	s.config.Replicas = threeReplicas // Five need level 2.
 	for _, m := range s.machines {
 		m.maxFeatureLevel = feature.Level1
 	}

@@ -71,7 +71,7 @@ func (i *injector) checkRebootOfSpareWitness() error {
 // proof needs that node, because another witness fails together with the excluding one.
 func (i *injector) checkLateWitness() error {
 	const minNodeCount = 6
-	if len(i.machines) < minNodeCount {
+	if len(i.machines) < max(minNodeCount, i.replicaCount+2) {
 		return errNotApplicable
 	}
 	spare, voters, err := i.prepareSpareMachine()
@@ -79,11 +79,11 @@ func (i *injector) checkLateWitness() error {
 		return err
 	}
 	dead, restarted, late := voters[0], voters[1], i.listOtherMachines(append(voters, spare)...)[0]
-	stopAtOnce([]*machine{dead, late}, (*machine).kill)
+	runForEach([]*machine{dead, late}, (*machine).kill)
 	time.Sleep(minOutageDuration)
 	late.start()
 	time.Sleep(minOutageDuration)
-	stopAtOnce([]*machine{restarted, spare}, (*machine).cutPower)
+	runForEach([]*machine{restarted, spare}, (*machine).cutPower)
 	defer startMachines([]*machine{dead, spare})
 	restarted.start()
 	return i.checkService(resumeTimeout)
