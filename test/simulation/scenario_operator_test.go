@@ -82,7 +82,7 @@ func (i *injector) checkOldDiskBesideOutdatedNode() error {
 	}
 	outdated, destroyed, others := i.divideVoters(i.pickVoters(status))
 	restored := others[0]
-	voters := append(outdated, destroyed, restored)
+	voters := append([]*machine{destroyed, restored}, outdated...)
 	image, destroyedID := restored.copyDisk(), destroyed.findNode(status).ID
 	i.blockBetween(outdated)
 	for _, nodeID := range listNodeIDs(outdated, status) {

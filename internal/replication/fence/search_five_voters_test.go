@@ -31,8 +31,9 @@ func listRounds(leader int, kind entryKind, count int, followers ...int) []step 
 	return slices.Repeat(round, count)
 }
 
-// listAdditionSteps returns the first step of a move that adds learner, and stepCount further ones that only followers get.
-func listAdditionSteps(leader, learner, stepCount int, followers ...int) []step {
+// listAdditionSteps returns the first step of a move in which node 2 adds learner, and stepCount further ones that only followers get.
+func listAdditionSteps(learner, stepCount int, followers ...int) []step {
+	const leader = 1
 	return slices.Concat(listRounds(leader, kindMoveStep, 1, followers...), []step{{kind: stepSnapshot, process: leader, argument: learner}},
 		listRounds(leader, kindMoveStep, stepCount, append(slices.Clip(followers), learner)...))
 }
@@ -57,11 +58,11 @@ var fiveVoterScenarios = []scenario{
 		budget: budget{restarts: 1, exclusions: 1}},
 	{name: "outages of five voters in three zones", zones: "abcabc", voterCount: 5, checksOutages: true, budget: budget{exclusions: 1}},
 	{name: "old disk during the addition of a fourth voter", zones: "----", voterCount: 4, moves: addFourthVoter,
-		prefix: withRestore(listAdditionSteps(1, 3, 1, 0)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
+		prefix: withRestore(listAdditionSteps(3, 1, 0)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
 	{name: "old disk during the addition of a fifth voter", zones: "-----", voterCount: 5, moves: addFifthVoter, isDeep: true,
-		prefix: withRestore(listAdditionSteps(1, 4, 1, 0, 2)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
+		prefix: withRestore(listAdditionSteps(4, 1, 0, 2)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
 	{name: "old disk from before the addition of two voters", zones: "-----", voterCount: 5, moves: addTwoVoters,
-		prefix: withRestore(listAdditionSteps(1, 3, 2, 0), listAdditionSteps(1, 4, 2, 0, 3)), budget: budget{moves: 2, restores: 1, lateElections: 1}},
+		prefix: withRestore(listAdditionSteps(3, 2, 0), listAdditionSteps(4, 2, 0, 3)), budget: budget{moves: 2, restores: 1, lateElections: 1}},
 	{name: "old disk during the removal of a fourth voter", zones: "----", voterCount: 4, moves: removeFourthVoter,
 		prefix: withRestore(listRounds(1, kindMoveStep, 1, 0, 3)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
 	{name: "old disk during the removal of a fifth voter", zones: "-----", voterCount: 5, moves: removeFifthVoter, isDeep: true,
