@@ -27,8 +27,9 @@ type auditFlags struct {
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit --holds FILE",
-		Short: "Print the keys under legal hold that are missing, changed or rewritten",
-		Long: `Print the keys under legal hold that the cluster lacks, or that differ from the baseline.
+		Short: "Print the keys under legal hold that are missing, changed, rewritten or not enforced",
+		Long: `Print the keys under legal hold that the cluster lacks, or that differ from the baseline,
+and the listed holds that the cluster does not enforce.
 
 FILE is CSV with a key column, a prefix column or both. A prefix holds every key under it in the
 --baseline export. The exit code is 0 without findings, 1 with findings, and 3 if some keys could
@@ -41,6 +42,8 @@ not be compared.`,
 	command.Flags().StringVar(&flags.holdsPath, "holds", "", "CSV `FILE` of held keys and prefixes, or - for standard input")
 	command.Flags().StringVar(&flags.baselineLocation, "baseline", "", "`EXPORT` taken when the holds were placed")
 	command.Flags().BoolVar(&flags.options.CheckValues, "check-values", true, "with --baseline, also report keys whose value has changed or was written again")
+	isEnforcementRequired := command.Flags().Bool("require-enforced", false,
+		"make a listed hold that the cluster does not enforce a finding (default true if the cluster or the baseline has any hold)")
 	addDialectFlags(command, &flags.options.Dialect)
 	command.Flags().BoolVar(&flags.options.AllowForeignBaseline, "allow-foreign-baseline", false,
 		"accept a baseline of another cluster, as after a restore or a copy")
@@ -49,7 +52,12 @@ not be compared.`,
 	addRateFlag(command, &flags.control.MaxRate)
 	addWorkersFlag(command, &flags.options.Workers, auditjob.DefaultAuditWorkers)
 	requireFlags(command, "holds")
-	command.RunE = func(command *cobra.Command, _ []string) error { return flags.run(command) }
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if command.Flags().Changed("require-enforced") {
+			flags.options.RequireEnforced = isEnforcementRequired
+		}
+		return flags.run(command)
+	}
 	return command
 }
 
@@ -96,6 +104,9 @@ func (f *auditFlags) run(command *cobra.Command) error {
 	}
 	if report.CheckValues && !report.CheckVersions {
 		summary += ", rewrites not checked because the baseline is of another cluster"
+	}
+	if report.NotEnforcedCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "not_enforced: the cluster does not enforce %d of the listed holds; `telwick hold add --file` adds them\n", report.NotEnforcedCount)
 	}
 	if report.CountFindings() > 0 {
 		return withExitCode(exitNegative, errors.New(summary))

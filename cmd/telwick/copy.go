@@ -83,6 +83,9 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 				if errors.Is(err, job.ErrSuperseded) {
 					return withExitCode(exitIncomplete, err)
 				}
+				if kvclient.IsHeld(err) {
+					return fmt.Errorf("%w\nThe destination stays locked. Remove those holds there and repeat the command, or run `telwick cluster unlock` there.", err)
+				}
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)
 				}

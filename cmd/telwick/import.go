@@ -151,6 +151,8 @@ func addImportModeFlags(command *cobra.Command, options *importjob.ImportOptions
 // checkImportResult returns the negative result of a finished import of location, or nil.
 func checkImportResult(result importjob.ImportResult, options importjob.ImportOptions, location string) error {
 	switch {
+	case result.Held != nil:
+		return result.Held
 	case result.ConflictCount > 0:
 		return fmt.Errorf("%d keys keep the values that another client wrote during the import; --overwrite replaces them", result.ConflictCount)
 	case !result.IsEmpty():
@@ -177,6 +179,9 @@ func printImportResult(output io.Writer, result importjob.ImportResult, options 
 		fmt.Fprintf(buffered, "imported %d records, skipped %d existing keys", result.Written, result.Skipped)
 	default:
 		fmt.Fprintf(buffered, "imported %d records", result.Written)
+	}
+	if result.HoldCount > 0 {
+		fmt.Fprintf(buffered, ", with %d legal holds", result.HoldCount)
 	}
 	if result.IsResumed {
 		fmt.Fprint(buffered, " after resuming")

@@ -33,8 +33,7 @@ type HoldPage struct {
 	// Holds start in Interval, and Inherited are the prefix holds that start before it.
 	Holds, Inherited []hold.Hold
 
-	summary    hold.Summary
-	isReadOnly bool
+	summary hold.Summary
 }
 
 // ListHolds yields the holds that overlap query.Interval, in order. It ends after an error.
@@ -75,25 +74,26 @@ func (c *Client) CollectHolds(ctx context.Context, query HoldQuery, minCount int
 	return joined, nil
 }
 
-// SummarizeHolds identifies the holds that start in query.Interval, of every case. It reports whether each partition there is read-only.
-func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary hold.Summary, isReadOnly bool, err error) {
-	query.isSummary, isReadOnly = true, true
+// SummarizeHolds returns the summary of the result of ListHolds, without reading it. It ignores query.Case.
+func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary hold.Summary, err error) {
+	query.isSummary, query.Case = true, ""
 	for page, err := range c.ListHoldPages(ctx, query) {
 		if err != nil {
-			return hold.Summary{}, false, err
+			return hold.Summary{}, err
 		}
-		summary.Add(page.summary)
-		isReadOnly = isReadOnly && page.isReadOnly
+		if summary.Add(page.summary); page.Interval.Start == query.Interval.Start {
+			summary.Add(hold.Summarize(page.Inherited...))
+		}
 	}
-	return summary, isReadOnly, nil
+	return summary, nil
 }
 
 // ListHoldPages yields consecutive pages that cover query.Interval. It ends after an error.
 func (c *Client) ListHoldPages(ctx context.Context, query HoldQuery) iter.Seq2[HoldPage, error] {
 	return func(yield func(HoldPage, error) bool) {
-		switch err := c.checkHoldsAreSupported(ctx); {
+		switch err := c.CheckHoldsAreSupported(ctx); {
 		case errors.Is(err, ErrHoldsUnsupported):
-			yield(HoldPage{Interval: query.Interval, isReadOnly: true}, nil)
+			yield(HoldPage{Interval: query.Interval}, nil)
 			return
 		case err != nil:
 			yield(HoldPage{}, err)
@@ -166,7 +166,7 @@ func (c *Client) fetchHoldPage(ctx context.Context, query HoldQuery, part positi
 		return page, err
 	}
 	sent := response.GetPage()
-	page = HoldPage{Interval: part, summary: hold.Summary{Count: sent.GetCount(), Digest: sent.GetDigest()}, isReadOnly: e.watermark.IsReadOnly}
+	page = HoldPage{Interval: part, summary: hold.Summary{Count: sent.GetCount(), Digest: sent.GetDigest()}}
 	var nextErr, holdsErr, inheritedErr error
 	page.Interval.End, nextErr = position.Decode(sent.GetNext())
 	page.Holds, holdsErr = hold.Decode(sent.GetHolds())

@@ -98,7 +98,7 @@ func (w Writer) changeHolds(ctx context.Context, holds []hold.Hold, isRemoval bo
 		return nil
 	}
 	c := w.Client
-	if err := c.checkHoldsAreSupported(ctx); err != nil {
+	if err := c.CheckHoldsAreSupported(ctx); err != nil {
 		return err
 	}
 	requests, ctx := errgroup.WithContext(ctx)
@@ -146,6 +146,7 @@ func (w Writer) sendHoldChanges(ctx context.Context, part position.Interval, hol
 	return nil
 }
 
-func (c *Client) checkHoldsAreSupported(ctx context.Context) error {
+// CheckHoldsAreSupported returns ErrHoldsUnsupported below feature level 2.
+func (c *Client) CheckHoldsAreSupported(ctx context.Context) error {
 	return c.requireLevel2(ctx, "a legal hold", ErrHoldsUnsupported)
 }

@@ -99,11 +99,27 @@ func (l *roundLog) checkListing(ctx context.Context) error {
 		if _, isIndexed := indexes[l.formatIndexName(sequence/groupSize)]; isIndexed && sequence < lastSequence {
 			continue
 		}
-		if _, err := l.readRound(ctx, sequence); err != nil {
+		r, err := l.readRound(ctx, sequence)
+		if err == nil && sequence == lastSequence {
+			err = l.checkHoldFile(ctx, r)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkHoldFile returns ErrCorrupt if the hold file of r is missing or has another size.
+func (l *roundLog) checkHoldFile(ctx context.Context, r round) error {
+	if r.HoldFile == nil {
+		return nil
+	}
+	listing, err := l.store.ListPrefix(ctx, r.HoldFile.Name)
+	if err == nil && !r.HoldFile.isIn(listing) {
+		return newCorruptionError(l.store.String()+"/"+r.HoldFile.Name, "the file is missing or truncated")
+	}
+	return err
 }
 
 // checkNames returns ErrCorrupt unless listing has every round up to lastSequence, and expectedSize bytes of their change files.

@@ -236,6 +236,12 @@ func (e *Export) withRounds(newestRounds, lastRounds []round, requestedTime time
 		Continuous: e.state.Continuous, logEnds: e.state.logEnds, newestRounds: newestRounds, lastRounds: lastRounds, requestedTime: requestedTime, folds: newFoldCache(),
 	}
 	other.EndTime, other.ManifestSHA256, other.IsConsistent, other.Cut = findEndTime(lastRounds), "", isOneCut(lastRounds), nil
+	other.HoldFiles = nil
+	for _, last := range lastRounds {
+		if last.HoldFile != nil {
+			other.HoldFiles = append(other.HoldFiles, *last.HoldFile)
+		}
+	}
 	if other.IsConsistent {
 		other.Cut = &Cut{ID: lastRounds[0].CutID, Time: lastRounds[0].SyncTime}
 	}

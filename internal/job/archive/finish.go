@@ -73,6 +73,12 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 	if m.Watermarks != nil {
 		m.Watermarks = new(m.Watermarks.Summarize()) // Only a resume needs every head.
 	}
+	if m.HoldFiles = m.ListHoldFiles(); len(m.HoldFiles) > 0 {
+		m.FormatVersion = holdsVersion
+	}
+	if file := findLostFile(m.HoldFiles, listing); file != nil {
+		return newRemovalError(store, file)
+	}
 	content := m.encode()
 	if err := writeManifestCopy(ctx, store, content); err != nil {
 		return err
@@ -86,7 +92,7 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 
 // write stores content, which encodes m, and deletes the files of listing that it supersedes. listing must be the result of checkFiles.
 func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[string]int64, content []byte) error {
-	isListed := collectNames(m.listAllFiles())
+	isListed := collectNames(slices.Concat(m.listAllFiles(), m.HoldFiles))
 	isListed[formatManifestCopyName(computeDigest(content))] = true
 	if err := deleteFiles(ctx, store, listing, func(name string) bool { return isReadWithoutManifest(name, listing[name]) && !isListed[name] }); err != nil {
 		return err
@@ -96,7 +102,7 @@ func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[stri
 	}
 	// The export is finished whatever happens now: readers ignore checkpoints beside a manifest.
 	isObsolete := func(name string) bool {
-		return isProgressFile(name) || catchUpPrefix.MatchString(name) || manifestCopyName.MatchString(name)
+		return isProgressFile(name) || catchUpPrefix.MatchString(name) || manifestCopyName.MatchString(name) || holdFileName.MatchString(name)
 	}
 	_ = store.DiscardStaged(ctx, func(name string) bool { return name == ManifestName || isObsolete(name) })
 	_ = deleteFiles(ctx, store, listing, func(name string) bool { return isObsolete(name) && !isListed[name] })

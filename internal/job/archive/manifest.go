@@ -69,6 +69,8 @@ type Header struct {
 	Salt string `json:"salt,omitempty"`
 	// Cut is nil unless the export reads a cut. In a manifest, it is nil unless IsConsistent.
 	Cut *Cut `json:"cut,omitempty"`
+	// HoldFiles, in position order, have the legal holds of the state.
+	HoldFiles []File `json:"hold_files,omitempty"`
 	// Merge is nil unless `backup merge` writes the export. The times are then those of its input.
 	Merge *MergeInfo `json:"merge,omitempty"`
 	// IsOutline marks the public part of an encrypted document, which has no interval, watermark or checksum.
@@ -122,7 +124,7 @@ var dataFileName = regexp.MustCompile(`^data-(\d{8,15})-\d{6,}\.(native|jsonl)$`
 // IsReservedName reports whether an export can have a file called name.
 func IsReservedName(name string) bool {
 	return name == ManifestName || manifestCopyName.MatchString(name) || dataFileName.MatchString(name) || isProgressFile(name) || catchUpPrefix.MatchString(name) ||
-		IsContinuousFileName(name)
+		holdFileName.MatchString(name) || IsContinuousFileName(name)
 }
 
 func formatDataFileName(session, index int, format Format) string {
@@ -165,8 +167,12 @@ func decodeDocument[Document Manifest | checkpoint | updatePlan | roundsDocument
 
 // decodeManifest accepts a version above formatVersion only where it has its meaning.
 func decodeManifest(name string, content []byte) (*Manifest, error) {
-	manifest, err := decodeDocument[Manifest](name, content, updateVersion)
-	if err == nil && manifest.FormatVersion > formatVersion && !manifest.hasLineCatchUp() && len(manifest.UpdateFiles) == 0 {
+	manifest, err := decodeDocument[Manifest](name, content, holdsVersion)
+	switch {
+	case err != nil || len(manifest.HoldFiles) > 0:
+	case manifest.FormatVersion > updateVersion:
+		return nil, CheckFormatVersion(name, content, updateVersion)
+	case manifest.FormatVersion > formatVersion && !manifest.hasLineCatchUp() && len(manifest.UpdateFiles) == 0:
 		return nil, CheckFormatVersion(name, content, formatVersion)
 	}
 	return manifest, err
@@ -177,8 +183,8 @@ func (m *Manifest) validate(name string) error {
 	if m.FormatVersion < 1 || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
 		return newCorruptionError(name, "format_version, format, cluster_id or start_time is missing or invalid")
 	}
-	if m.IsOutline {
-		return nil
+	if err := validateHoldFiles(name, m.HoldFiles); err != nil || m.IsOutline {
+		return err
 	}
 	for _, files := range append(m.listUpdates(), m.Files, m.CatchUpFiles) {
 		if err := validateFiles(name, files); err != nil {

@@ -68,9 +68,10 @@ func (e *Export) StartMerge(ctx context.Context, store blob.Store, exclusionsSHA
 	return session, e, nil
 }
 
-// FinishMerge is Finish for a session of StartMerge, which returned input.
-func (s *Session) FinishMerge(ctx context.Context, input *Export) (*Manifest, error) {
+// FinishMerge is Finish for a session of StartMerge, which returned input. holdFile is from WriteHolds.
+func (s *Session) FinishMerge(ctx context.Context, input *Export, holdFile File) (*Manifest, error) {
 	manifest := s.BuildManifest()
+	manifest.HoldFiles = []File{holdFile}
 	manifest.Merge = &MergeInfo{Time: manifest.EndTime, SyncTime: s.Header.Merge.SyncTime, IsStale: s.Header.Merge.IsStale}
 	manifest.EndTime, manifest.IsConsistent, manifest.Cut = input.EndTime, input.IsConsistent, input.Cut
 	return s.finishWith(ctx, manifest)

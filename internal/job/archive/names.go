@@ -3,7 +3,7 @@ package archive
 import "regexp"
 
 var exportFileName = regexp.MustCompile(`^\.?manifest(-copy-[0-9a-f]{16})?\.json($|\.)|checkpoint-\d{8}\.json|` +
-	`^\.?segment-(update-\d\d(-\d{4})?|\d{4,})\.json($|\..*\.tmp$)|^\.?segment-(\d{4}\.alive|barrier)-|data-\d{8,}-\d{6,}\.(native|jsonl)`)
+	`^\.?holds-[0-9A-Z]+\.ndjson\.zst|^\.?segment-(update-\d\d(-\d{4})?|\d{4,})\.json($|\..*\.tmp$)|^\.?segment-(\d{4}\.alive|barrier)-|data-\d{8,}-\d{6,}\.(native|jsonl)`)
 
 // IsExportFileName reports whether an export, finished or not, has files with such a name.
 func IsExportFileName(name string) bool {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/segment"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
@@ -51,6 +52,7 @@ type round struct {
 	Filter   hashFilter          `json:"filter,omitempty"`
 	Complete []position.Interval `json:"complete,omitempty"`
 	Listed   []position.Interval `json:"listed,omitempty"`
+	roundHolds
 	// Marks is nil in an index.
 	Marks watermark.Marks `json:"watermarks,omitempty"`
 }
@@ -62,6 +64,14 @@ type cutHistory struct {
 	CutTime time.Time `json:"cut_time,omitzero"`
 	// UncutTime is the EndTime of the last round that was read without a cut.
 	UncutTime time.Time `json:"uncut_time,omitzero"`
+}
+
+// roundHolds describes the legal holds of the segment at its last whole round. Each round inherits it.
+type roundHolds struct {
+	// HoldFile is nil if there are none.
+	HoldFile *File `json:"hold_file,omitempty"`
+	// HoldSummary lets the next round tell whether they have changed.
+	HoldSummary hold.Summary `json:"hold_summary,omitzero"`
 }
 
 // isCut reports whether the state equals the cut CutID in the round's segment.
@@ -103,6 +113,9 @@ func encodeRounds(rounds []round) []byte {
 	for _, r := range rounds {
 		document.SyncTime, document.EndTime, document.RecordCount, document.Size = r.SyncTime, r.EndTime, r.RecordCount, r.Size
 		document.cutHistory = r.cutHistory
+		if r.HoldFile != nil {
+			document.FormatVersion = holdsVersion
+		}
 	}
 	content, _ = json.Marshal(document)
 	return content
@@ -197,7 +210,7 @@ func (l *roundLog) readDocument(ctx context.Context, name string) (*roundsDocume
 	} else if err != nil {
 		return nil, err
 	}
-	return decodeDocument[roundsDocument](l.store.String()+"/"+name, content, formatVersion)
+	return decodeDocument[roundsDocument](l.store.String()+"/"+name, content, holdsVersion)
 }
 
 // readFile returns those of count rounds from first on that the file called name holds. The others have no Run.
@@ -215,6 +228,9 @@ func (l *roundLog) readFile(ctx context.Context, name string, first, count int) 
 		}
 		if r.File != nil && (!roundDataName.MatchString(r.File.Name) || r.File.Interval.IsEmpty()) {
 			return nil, newCorruptionError(name, "file %q has an invalid name or an empty interval", r.File.Name)
+		}
+		if r.HoldFile != nil && !holdFileName.MatchString(r.HoldFile.Name) {
+			return nil, newCorruptionError(name, "hold file %q has an invalid name", r.HoldFile.Name)
 		}
 		rounds[r.Sequence-first] = r
 	}

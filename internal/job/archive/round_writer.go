@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/job/encryption"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
@@ -92,6 +93,9 @@ type RoundWriter struct {
 	last  round
 	group []round
 
+	// holds is what the next round has.
+	holds roundHolds
+
 	// The other fields describe the pages since the last commit.
 	marks    watermark.Collector
 	hasPages bool
@@ -146,7 +150,7 @@ func (w *RoundWriter) CheckFiles(ctx context.Context) (nameCount int, err error)
 	if err != nil {
 		return 0, err
 	}
-	return len(listing), w.log.checkNames(listing, w.last.Sequence, w.last.Size)
+	return len(listing), cmp.Or(w.log.checkNames(listing, w.last.Sequence, w.last.Size), w.log.checkHoldFile(ctx, w.last))
 }
 
 // claimNextRound commits a round that repeats the last state.
@@ -165,6 +169,7 @@ func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 			return DescribeUnrestorable(err)
 		}
 	}
+	w.holds = w.last.roundHolds
 	claim := w.startRound()
 	if err := w.commitRound(ctx, claim); err != nil {
 		return err
@@ -192,6 +197,17 @@ func (w *RoundWriter) GetSyncTime() time.Time { return w.last.SyncTime }
 
 // GetEndTime returns zero, or the time after which no write of the committed state was sent.
 func (w *RoundWriter) GetEndTime() time.Time { return w.last.EndTime }
+
+// GetHoldSummary returns the last argument of SetHolds, of this or an earlier writer.
+func (w *RoundWriter) GetHoldSummary() hold.Summary { return w.holds.HoldSummary }
+
+// SetHolds makes a result of WriteHolds the legal holds of the next commit, which must be whole.
+func (w *RoundWriter) SetHolds(file File, summary hold.Summary) {
+	w.holds = roundHolds{HoldSummary: summary}
+	if file.Name != "" {
+		w.holds.HoldFile = &file
+	}
+}
 
 // IsFull reports whether the caller must Commit before it adds another page.
 func (w *RoundWriter) IsFull() bool { return w.buffered.size+w.proofSize >= maxRoundSize }
@@ -274,7 +290,7 @@ func (w *RoundWriter) startRound() round {
 	return round{
 		BackupTime: w.log.backupTime, Segment: w.log.segment.Index, Sequence: w.last.Sequence + 1, Run: w.run, PreviousRun: w.last.Run,
 		SyncTime: w.last.SyncTime, EndTime: w.last.EndTime, cutHistory: w.last.cutHistory,
-		RecordCount: w.last.RecordCount, Size: w.last.Size, Marks: w.last.Marks,
+		RecordCount: w.last.RecordCount, Size: w.last.Size, Marks: w.last.Marks, roundHolds: w.holds,
 	}
 }
 

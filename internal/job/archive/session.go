@@ -287,11 +287,13 @@ func (s *Session) DeleteExport(ctx context.Context) error {
 		return err
 	}
 	// The commit shows that the listing has no file of a later session.
-	s.Files = nil
+	s.Files, s.Header.HoldFiles = nil, nil
 	if err := s.commit(ctx, checkpoint{IsReleased: true, IsSnapshot: true, IsDiscarded: true}); err != nil {
 		return err
 	}
-	return deleteFiles(ctx, s.store, listing, func(name string) bool { return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) })
+	return deleteFiles(ctx, s.store, listing, func(name string) bool {
+		return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) || holdFileName.MatchString(name)
+	})
 }
 
 // Close releases the lock of the store.

@@ -196,7 +196,7 @@ func (s *Summary) readFinished(ctx context.Context, store blob.Store, listing ma
 		return err
 	}
 	s.HasIntactPass = true
-	return export.checkListing(listing, export.CatchUpFiles)
+	return export.checkListing(listing, slices.Concat(export.CatchUpFiles, export.ListHoldFiles()))
 }
 
 func (s *Summary) readContinuous(ctx context.Context, store blob.Store) error {

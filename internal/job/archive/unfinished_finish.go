@@ -61,6 +61,7 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 	}
 	result.HasGaps = !FindMissing(manifest.Files).IsEmpty()
 	manifest.IsConsistent = manifest.Cut != nil && !result.HasGaps &&
+		manifest.HasHoldsOf(manifest.Cut.ID, position.All()) && findLostFile(manifest.ListHoldFiles(), listing) == nil &&
 		!slices.ContainsFunc(lastFiles, func(file File) bool { return file.CutID != manifest.Cut.ID })
 	return result, u.checkPassFiles(manifest.Files, listing)
 }
@@ -100,7 +101,7 @@ type joinedUpdate struct {
 
 // applyUpdate takes the manifest of an update that covers the interval of m.
 func (m *Manifest) applyUpdate(update *Manifest) {
-	m.Cut = update.Cut
+	m.Cut, m.HoldFiles = update.Cut, update.HoldFiles
 	if m.Format == FormatJSONLines {
 		m.Files, m.RecordCount = update.Files, update.RecordCount
 		return
@@ -128,14 +129,14 @@ func (u *Unfinished) joinParts(ctx context.Context, updateNumber int) (*Manifest
 		return nil, err
 	}
 	header, endTime := u.header, u.header.StartTime
-	header.Watermarks = &watermark.Set{}
+	header.Watermarks, header.HoldFiles = &watermark.Set{}, nil
 	var files []File
 	for index, part := range parts {
 		if err := u.checkMember(names[index], part.Header); err != nil {
 			return nil, err
 		}
 		header.Watermarks.Append(part.Watermarks, u.getSegment(index).Interval())
-		files = append(files, part.Files...)
+		files, header.HoldFiles = append(files, part.Files...), append(header.HoldFiles, part.HoldFiles...)
 		header.StartTime, endTime = findEarlier(header.StartTime, part.StartTime), findLater(endTime, part.EndTime)
 	}
 	return newManifest(header, files, endTime), nil

@@ -43,6 +43,8 @@ type AuditOptions struct {
 	AllowForeignBaseline bool
 	// CheckValues also compares the values of held keys with the baseline, and their versions if it is of the same cluster.
 	CheckValues bool
+	// RequireEnforced makes a listed hold that the cluster does not enforce a finding. If it is nil, any hold of the cluster or the baseline does.
+	RequireEnforced *bool
 	// CutID, unless it is empty, names the cut to audit in place of the live records.
 	CutID string
 	// Dialect applies to the holds. The audit sets its OnTitle and OnTitleHold.
@@ -69,10 +71,11 @@ type expectedKey struct {
 type finding string
 
 const (
-	findingMissing   finding = "missing"
-	findingChanged   finding = "changed"
-	findingRewritten finding = "rewritten"
-	findingUnmatched finding = "unmatched_hold"
+	findingMissing     finding = "missing"
+	findingChanged     finding = "changed"
+	findingRewritten   finding = "rewritten"
+	findingUnmatched   finding = "unmatched_hold"
+	findingNotEnforced finding = "not_enforced"
 )
 
 // compareRecord returns the finding for the cluster's record of k.
@@ -146,7 +149,12 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 	if err == nil {
 		a.checksVersions = options.CheckValues && options.Baseline.ClusterID == report.ClusterID
 		report.CheckVersions = a.checksVersions
-		err = job.RunMonitored(ctx, []job.ConnectedCluster{connected}, options.Segment, func() error { return a.checkHolds(ctx) })
+		err = job.RunMonitored(ctx, []job.ConnectedCluster{connected}, options.Segment, func() error {
+			if err := a.checkHolds(ctx); err != nil {
+				return err
+			}
+			return a.checkEnforcement(ctx, report)
+		})
 	}
 	if err == nil {
 		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds(ctx)

@@ -15,10 +15,11 @@ import (
 // Hold is a distinct key or prefix of the holds file.
 type Hold struct {
 	// rows is not empty, and in the order of the file. Only the first of them may lack other columns.
-	rows        []textfile.Hold
-	hash        uint64
-	counts      HoldCounts
-	IsUnmatched bool
+	rows         []textfile.Hold
+	hash         uint64
+	counts       HoldCounts
+	IsUnmatched  bool
+	isUnenforced bool
 }
 
 // GetKey returns the held key or prefix.

@@ -88,6 +88,9 @@ type AuditReport struct {
 	CheckVersions      bool            `json:"check_versions"`
 	HoldCount          int             `json:"hold_count"`
 	UnmatchedHoldCount int64           `json:"unmatched_hold_count"`
+	// NotEnforcedCount counts the listed holds that the cluster could enforce, and does not. They are findings if RequireEnforced.
+	NotEnforcedCount int64 `json:"not_enforced_count"`
+	RequireEnforced  bool  `json:"require_enforced"`
 	// Totals counts each key once, however many holds it is under.
 	Totals HoldCounts `json:"totals"`
 
@@ -129,7 +132,11 @@ func (r *AuditReport) addCut(ctx context.Context, cluster *kvclient.Client, id s
 
 // CountFindings returns the number of lines that the audit printed.
 func (r *AuditReport) CountFindings() int64 {
-	return r.Totals.countViolations() + r.UnmatchedHoldCount
+	count := r.Totals.countViolations() + r.UnmatchedHoldCount
+	if r.RequireEnforced {
+		count += r.NotEnforcedCount
+	}
+	return count
 }
 
 // WriteJSON writes the report as one JSON object, with one finding or hold on each line of its arrays.
@@ -176,6 +183,8 @@ func (r *AuditReport) getStatus(hold *Hold) string {
 		return "incomplete"
 	case hold.IsUnmatched:
 		return "unmatched"
+	case hold.isUnenforced && r.RequireEnforced:
+		return string(findingNotEnforced)
 	case counts.Checked == 0:
 		return "other_segment"
 	case r.CheckValues && counts.ValuesCompared < counts.Checked:

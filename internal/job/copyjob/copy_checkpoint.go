@@ -123,6 +123,16 @@ func (p *copyProgress) repeatIntervals(intervals []position.Interval) {
 	}
 }
 
+// selectFinished returns the parts of intervals within segment that need no pass.
+func (p *copyProgress) selectFinished(intervals *position.Set, segment position.Interval) (finished []position.Interval) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, interval := range intervals.Intervals() {
+		finished = append(finished, p.remaining.Complement(interval.Intersect(segment)).Intervals()...)
+	}
+	return finished
+}
+
 // finishPage records that the destination equals a page of the pass.
 func (p *copyProgress) finishPage(interval position.Interval, w watermark.Watermark) {
 	p.mutex.Lock()

@@ -3,6 +3,7 @@ package copyjob
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -47,7 +48,7 @@ func newFollower(c *copier) *follower {
 
 // run succeeds once the source is read-only and the destination has all of it. It calls checkDestination
 // periodically, since a destination that gets no writes would not show that it has changed.
-func (f *follower) run(ctx context.Context, checkDestination func(context.Context) error) (cutOver *pb.CutOver, err error) {
+func (f *follower) run(ctx context.Context, holds *holdCopier, checkDestination func(context.Context) error) (cutOver *pb.CutOver, err error) {
 	_, syncTime := f.progress.startRound()
 	meter := progress.StartFollowing(f.options.Progress, f.options.Segment.Interval().Fraction(), syncTime, func() string {
 		counts := f.reconciler.Writer.GetCounts()
@@ -56,9 +57,11 @@ func (f *follower) run(ctx context.Context, checkDestination func(context.Contex
 	defer meter.Stop()
 	nextCheckTime := time.Now().Add(minCheckInterval)
 	err = job.RunRounds(ctx, followInterval, func() (isDone bool, err error) {
-		cutOver, err = f.runRound(ctx, meter)
+		cutOver, err = f.runRoundWithHolds(ctx, meter, holds)
 		if checkTime := time.Now(); err == nil && cutOver == nil && checkTime.After(nextCheckTime) {
-			err = checkDestination(ctx)
+			if err = checkDestination(ctx); err == nil {
+				_, err = holds.compareIfChanged(ctx)
+			}
 			nextCheckTime = time.Now().Add(max(minCheckInterval, checkIntervalFactor*time.Since(checkTime)))
 		}
 		return cutOver != nil, err
@@ -66,14 +69,35 @@ func (f *follower) run(ctx context.Context, checkDestination func(context.Contex
 	return cutOver, err
 }
 
+// runRoundWithHolds is runRound, after which the destination gets the holds of the last comparison. A cut-over needs those to be current.
+func (f *follower) runRoundWithHolds(ctx context.Context, meter *progress.Meter, holds *holdCopier) (*pb.CutOver, error) {
+	cutOver, err := f.runRound(ctx, meter)
+	if refusal, isHeld := errors.AsType[*writejob.HeldError](err); isHeld {
+		if hasLifted, err := holds.liftCovering(ctx, refusal.Keys); err != nil || !hasLifted {
+			return nil, cmp.Or(err, error(refusal))
+		}
+		return nil, nil // The next round repeats the changes.
+	}
+	if err == nil {
+		err = holds.addMissing(ctx)
+	}
+	if err != nil || (cutOver == nil && holds.hasCompared) {
+		return nil, err
+	}
+	if hasChanged, err := holds.compareIfChanged(ctx); hasChanged || err != nil {
+		return nil, err
+	}
+	return cutOver, nil
+}
+
 // runRound returns a cut-over if every partition was read-only before it was read.
 func (f *follower) runRound(ctx context.Context, meter *progress.Meter) (*pb.CutOver, error) {
 	var mutex sync.Mutex
 	var collector watermark.Collector
 	isReadOnly := true
-	since, _ := f.progress.startRound()
+	previous, _ := f.progress.startRound()
 	startTime := time.Now()
-	since, err := f.source.ScanChanges(ctx, f.scan, since, func(ctx context.Context, changes *kvclient.Page) error {
+	since, err := f.source.ScanChanges(ctx, f.scan, previous, func(ctx context.Context, changes *kvclient.Page) error {
 		mutex.Lock()
 		isReadOnly = isReadOnly && changes.Watermark.IsReadOnly
 		collector.Add(changes.Interval, changes.Watermark)
@@ -84,6 +108,9 @@ func (f *follower) runRound(ctx context.Context, meter *progress.Meter) (*pb.Cut
 		meter.Add(changes.Interval.Fraction(), len(changes.Records))
 		return nil
 	})
+	if refusal := f.reconciler.Writer.Held.Take(); refusal != nil {
+		since, err = previous.ExtendHeads(), cmp.Or(err, error(refusal))
+	}
 	if err != nil {
 		f.progress.finishRound(since, time.Time{})
 		return nil, err

@@ -50,7 +50,9 @@ func (c *copier) copyRemaining(ctx context.Context) error {
 				if err := c.reconciler.WriteRun(ctx, run, interval); err != nil {
 					return fmt.Errorf("destination: %w", err)
 				}
-				c.progress.finishPage(interval, pageWatermark)
+				if !c.reconciler.Writer.Held.MayBeIn(interval) {
+					c.progress.finishPage(interval, pageWatermark)
+				}
 				meter.AddInterval(interval, run.RecordCount())
 				return nil
 			})

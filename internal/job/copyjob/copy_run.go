@@ -202,11 +202,15 @@ func (r *copyRun) runGeneration(ctx context.Context) error {
 
 // copyRecords returns a cut-over only with --follow.
 func (r *copyRun) copyRecords(ctx context.Context) (*pb.CutOver, error) {
-	if err := r.copyRemaining(ctx); err != nil {
+	holds := r.newHoldCopier()
+	if err := r.runPass(ctx, holds); err != nil {
 		return nil, err
 	}
 	if r.follower != nil {
-		return r.follower.run(ctx, r.checkDestination)
+		return r.follower.run(ctx, holds, r.checkDestination)
+	}
+	if err := holds.addMissing(ctx); err != nil {
+		return nil, err
 	}
 	r.sourceMonitor.MarkUsed(r.options.Segment.Interval()) // Earlier runs have read the rest.
 	return nil, r.sourceMonitor.Check(ctx)

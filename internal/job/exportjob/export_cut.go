@@ -142,8 +142,9 @@ func startCutLease(ctx context.Context, cluster *kvclient.Client, cut *archive.C
 	return lease
 }
 
+// recordCommit releases nothing before the part has the legal holds, which end with the cut's intervals.
 func (l *cutLease) recordCommit(session *archive.Session) {
-	if l != nil {
+	if l != nil && session.Header.HasHoldsOf(session.CutID, session.GetSegment().Interval()) {
 		l.committed.Store(new(archive.FindMissing(session.Files).Complement(position.All()).Intervals()))
 	}
 }

@@ -109,7 +109,9 @@ func (f *backupFollower) runRound(ctx context.Context) error {
 		if r.cut != nil {
 			defer f.cuts.keepCut(ctx, *r.cut, r.clock)()
 		}
-		err = r.readPages(ctx)
+		if err = r.readPages(ctx); err == nil {
+			err = r.readHolds(ctx)
+		}
 		if commitErr := r.commit(context.WithoutCancel(ctx), err == nil); commitErr != nil {
 			return commitErr
 		}

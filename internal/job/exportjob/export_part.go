@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job"
@@ -22,6 +25,8 @@ type partWriter struct {
 	earlier *archive.Export
 	// monitor supplies the watermarks of the checkpoints.
 	monitor *continuity.Monitor
+	// holdFile passes the result of writeHolds to the next checkpoint.
+	holdFile atomic.Pointer[archive.File]
 }
 
 // writePart finishes the part. If its cut is lost, a native part goes on without one, as the base of the next update. One
@@ -105,19 +110,27 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 	lease := startCutLease(ctx, w.cluster, cut)
 	defer lease.end(session)
 
+	hasHolds := cut == nil || session.Header.HasHoldsOf(cut.ID, session.GetSegment().Interval())
 	saveCtx, files := context.WithoutCancel(ctx), newFileStager(ctx, session, deletions, cmp.Or(options.Workers, kvclient.DefaultWorkers))
 	scanErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
-		err := w.cluster.ScanParallel(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
-			meter.AddInterval(page.Interval, len(page.Records))
-			return files.appendPage(ctx, page)
+		readers, ctx := errgroup.WithContext(ctx)
+		if !hasHolds {
+			readers.Go(func() error { return w.writeHolds(ctx, cut) })
+		}
+		readers.Go(func() error {
+			return w.cluster.ScanParallel(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
+				meter.AddInterval(page.Interval, len(page.Records))
+				return files.appendPage(ctx, page)
+			})
 		})
+		err := readers.Wait()
 		if err == nil || errors.Is(err, kvclient.ErrCutLost) {
 			files.finishFiles() // The saves keep the lease meanwhile.
 		}
 		return err
 	}, func() error {
 		staged, uploadErr := files.takeStaged()
-		session.Header.Watermarks = w.monitor.Summarize()
+		w.updateHeader()
 		defer lease.recordCommit(session)
 		return cmp.Or(session.Commit(saveCtx, staged), uploadErr)
 	})
@@ -127,13 +140,30 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 		files.abortFiles()
 	}
 	staged, uploadErr := files.takeStaged()
-	session.Header.Watermarks = w.monitor.Summarize()
+	w.updateHeader()
 	if saveErr == nil && uploadErr == nil && (scanErr == nil || isReplaceableCutLoss(scanErr, cut)) {
 		if saveErr = session.Commit(saveCtx, staged); saveErr == nil {
 			return scanErr
 		}
 	}
 	return AbandonSession(saveCtx, session, staged, cmp.Or(uploadErr, scanErr), saveErr)
+}
+
+// writeHolds stores the legal holds of the part. An export without a cut reads them at its end instead.
+func (w *partWriter) writeHolds(ctx context.Context, cut *archive.Cut) error {
+	file, _, err := holdExport{cluster: w.cluster, store: w.store, interval: w.session.GetSegment().Interval(), prefix: w.options.Prefix, cut: cut}.writeFile(ctx)
+	if err == nil {
+		w.holdFile.Store(&file)
+	}
+	return err
+}
+
+// updateHeader precedes each commit.
+func (w *partWriter) updateHeader() {
+	w.session.Header.Watermarks = w.monitor.Summarize()
+	if file := w.holdFile.Load(); file != nil {
+		w.session.Header.HoldFiles = []archive.File{*file}
+	}
 }
 
 // AbandonSession ends a session whose work or whose save has failed, and returns the error to report. It commits staged if it can.

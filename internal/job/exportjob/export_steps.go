@@ -210,6 +210,10 @@ func (e *exporter) coordinate(ctx context.Context, updateNumber int) error {
 			return err
 		}
 	}
+	if err == nil && !isCut {
+		manifest.HoldFiles = make([]archive.File, 1)
+		manifest.HoldFiles[0], _, err = holdExport{cluster: e.cluster, store: e.store, interval: position.All(), prefix: e.options.Prefix}.writeFile(ctx)
+	}
 	if err == nil {
 		err = e.export.WriteManifest(saveCtx, manifest)
 	}

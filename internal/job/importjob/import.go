@@ -74,7 +74,11 @@ type ImportResult struct {
 	Compared writejob.DifferenceCounts
 	// ConflictCount counts the records that ImportDefault left with the value of another client.
 	ConflictCount int64
-	IsResumed     bool
+	// HoldCount counts the legal holds of the input that the cluster now enforces.
+	HoldCount int64
+	// Held is nil unless a hold has refused a key.
+	Held      *writejob.HeldError
+	IsResumed bool
 	// HasRecordsElsewhere reports that another segment is known to have a selected record.
 	HasRecordsElsewhere bool
 	// Missing holds the selected intervals that AllowPartial left out.
@@ -83,7 +87,7 @@ type ImportResult struct {
 
 // IsEmpty reports whether the input had no selected record.
 func (r ImportResult) IsEmpty() bool {
-	return !r.HasRecordsElsewhere && r.Written+r.Deleted+r.Skipped+r.Compared.Created+r.Compared.Changed+r.Compared.Unchanged == 0
+	return !r.HasRecordsElsewhere && r.Held == nil && r.Written+r.Deleted+r.Skipped+r.Compared.Created+r.Compared.Changed+r.Compared.Unchanged == 0
 }
 
 // importWriters holds the two ways in which an import stores records, which share one rate limit.
@@ -124,7 +128,7 @@ func (w importWriters) getFirstWriter() writejob.RecordWriter {
 
 func (w importWriters) getResult() ImportResult {
 	result := ImportResult{WriteCounts: w.direct.GetCounts(), Compared: w.reconciler.GetCounts(), HasRecordsElsewhere: w.hasRecordsElsewhere.Load()}
-	result.Deleted += w.reconciler.Writer.GetCounts().Deleted
+	result.Deleted, result.Held = result.Deleted+w.reconciler.Writer.GetCounts().Deleted, w.direct.Held.Take()
 	return result
 }
 

@@ -54,6 +54,9 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err := r.omitDamagedFiles(ctx); err != nil {
 		return result, err
 	}
+	if err := r.selectHoldFiles(ctx); err != nil {
+		return result, err
+	}
 	if err := r.prepareWriters(ctx); err != nil {
 		return result, err
 	}
@@ -110,6 +113,7 @@ type restorer struct {
 	remaining  remainingSet
 	// contested holds the runs in which ImportDefault may have found an existing key.
 	contested remainingSet
+	holdCount int64
 }
 
 func (r *restorer) run(ctx context.Context) error {
@@ -125,10 +129,13 @@ func (r *restorer) run(ctx context.Context) error {
 			return err
 		}
 		if r.options.DryRun && r.guard != nil {
-			return r.guard.ReportRefusal(ctx, r.writers.reconciler.GetCounts())
+			return cmp.Or(r.guard.ReportRefusal(ctx, r.writers.reconciler.GetCounts()), r.addHolds(ctx))
 		}
 		// The check comes last, so that a job that is often interrupted still advances.
 		if err := r.repairIntervals(ctx, slices.Concat(completed.Intervals(), r.contested.listIntervals())); err != nil {
+			return err
+		}
+		if err := r.addHolds(ctx); err != nil {
 			return err
 		}
 		return writejob.RepairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairRecovered)
@@ -152,7 +159,10 @@ func (r *restorer) repairRecovered(ctx context.Context, intervals []position.Int
 			return err
 		}
 	}
-	return r.repairIntervals(ctx, intervals)
+	if err := r.repairIntervals(ctx, intervals); err != nil {
+		return err
+	}
+	return r.addHolds(ctx)
 }
 
 func (r *restorer) updateCheckpoint() {
@@ -168,7 +178,7 @@ func (r *restorer) updateCheckpoint() {
 
 func (r *restorer) getResult() ImportResult {
 	result := r.writers.getResult()
-	result.IsResumed = r.checkpoint.IsResumed
+	result.IsResumed, result.HoldCount = r.checkpoint.IsResumed, r.holdCount
 	if r.merger != nil {
 		result.Skipped = r.merger.GetCounts().Unchanged
 	}

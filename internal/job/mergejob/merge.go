@@ -73,14 +73,15 @@ func MergeBackup(ctx context.Context, requested *archive.Export, store blob.Stor
 	for _, exclusion := range m.exclusions.InFileOrder {
 		exclusion.IsUnmatched = true
 	}
-	if err := m.writeFiles(ctx, session); err != nil {
+	holdFile, err := m.writeFiles(ctx, session, store)
+	if err != nil {
 		return result, err
 	}
 	saveCtx := context.WithoutCancel(ctx)
 	if len(options.Exclusions) > 0 && !options.AllowEmpty && archive.CountRecords(session.Files) == 0 {
 		return result, cmp.Or(session.DeleteExport(saveCtx), exportjob.ErrEmptyExport)
 	}
-	result.Manifest, err = session.FinishMerge(saveCtx, input)
+	result.Manifest, err = session.FinishMerge(saveCtx, input, holdFile)
 	result.ExcludedCount = m.excludedCount
 	for _, exclusion := range m.exclusions.InFileOrder {
 		if exclusion.IsUnmatched {
@@ -111,8 +112,8 @@ type backupMerge struct {
 	staged []archive.StagedFile
 }
 
-// writeFiles commits files for every interval that session lacks. An error ends the session.
-func (m *backupMerge) writeFiles(ctx context.Context, session *archive.Session) error {
+// writeFiles commits files for every interval that session lacks, and writes the holds to its store. An error ends the session.
+func (m *backupMerge) writeFiles(ctx context.Context, session *archive.Session, store blob.Store) (holdFile archive.File, err error) {
 	workerCount := min(runtime.GOMAXPROCS(0), maxMergeWorkers)
 	var intervals []position.Interval
 	for index := range workerCount {
@@ -122,19 +123,23 @@ func (m *backupMerge) writeFiles(ctx context.Context, session *archive.Session) 
 	defer meter.Stop()
 	saveCtx := context.WithoutCancel(ctx)
 	workErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
-		return job.ProcessConcurrently(ctx, workerCount, intervals, func(ctx context.Context, interval position.Interval) error {
+		err := job.ProcessConcurrently(ctx, workerCount, intervals, func(ctx context.Context, interval position.Interval) error {
 			cursor := m.input.NewCursor(interval)
 			defer cursor.Close()
 			writer := &mergeWriter{backupMerge: m, session: session, meter: meter, start: interval.Start, unmarked: m.findUnmarked()}
 			return writer.copyRecords(ctx, cursor, interval)
 		})
+		if err == nil {
+			holdFile, err = m.writeHolds(ctx, store)
+		}
+		return err
 	}, func() error { return session.Commit(saveCtx, m.takeStaged()) })
 	if workErr == nil && saveErr == nil {
 		if saveErr = session.Commit(saveCtx, m.takeStaged()); saveErr == nil {
-			return nil
+			return holdFile, nil
 		}
 	}
-	return exportjob.AbandonSession(saveCtx, session, m.takeStaged(), workErr, saveErr)
+	return holdFile, exportjob.AbandonSession(saveCtx, session, m.takeStaged(), workErr, saveErr)
 }
 
 func (m *backupMerge) takeStaged() []archive.StagedFile {

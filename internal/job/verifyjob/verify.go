@@ -48,9 +48,13 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	if err != nil {
 		return 0, nil, err
 	}
+	holdCorruption, err := findCorruption(ctx, runtime.GOMAXPROCS(0), export.ListHoldFiles(), export.CheckHoldFile)
+	if err != nil {
+		return 0, nil, err
+	}
 	recordCount, decodingErrors, err := decodeRecords(ctx, export, progressOutput)
 	isReported := map[string]bool{}
-	for _, problem := range slices.Concat(corruption, decodingErrors) {
+	for _, problem := range slices.Concat(corruption, holdCorruption, decodingErrors) {
 		if problem != nil && !isReported[problem.Error()] {
 			problems, isReported[problem.Error()] = append(problems, problem), true
 		}

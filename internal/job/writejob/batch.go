@@ -50,20 +50,22 @@ type BatchWriter struct {
 	Cluster kvclient.Writer
 	// IsIfAbsent makes every put leave an existing key as it is.
 	IsIfAbsent bool
-	limiter    *ratelimit.Limiter
-	window     *writeWindow
+	// Held collects the keys that a legal hold has refused, which fail no write.
+	Held    *HeldKeys
+	limiter *ratelimit.Limiter
+	window  *writeWindow
 
 	written, deleted, skipped atomic.Int64
 }
 
 // NewBatchWriter returns a writer without a lock or a grant. limiter may be nil.
 func NewBatchWriter(cluster *kvclient.Client, limiter *ratelimit.Limiter) *BatchWriter {
-	return &BatchWriter{Cluster: kvclient.Writer{Client: cluster}, limiter: limiter, window: newWriteWindow()}
+	return &BatchWriter{Cluster: kvclient.Writer{Client: cluster}, Held: &HeldKeys{}, limiter: limiter, window: newWriteWindow()}
 }
 
-// Fork returns a writer with counts of its own, which shares the rate limit and the window of w.
+// Fork returns a writer with counts of its own, which shares the held keys, the rate limit and the window of w.
 func (w *BatchWriter) Fork() *BatchWriter {
-	return &BatchWriter{Cluster: w.Cluster, IsIfAbsent: w.IsIfAbsent, limiter: w.limiter, window: w.window}
+	return &BatchWriter{Cluster: w.Cluster, IsIfAbsent: w.IsIfAbsent, Held: w.Held, limiter: w.limiter, window: w.window}
 }
 
 // CountSkipped adds a record that its caller has left out.
@@ -105,7 +107,11 @@ func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutat
 			deleteCount++
 		}
 	}
-	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
+	failures, err := w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
+	if kvclient.IsHeld(err) {
+		return w.recordHeld(ctx, mutations, failures)
+	}
+	return err
 }
 
 // WriteRun writes run, whose records are in interval.
@@ -117,35 +123,44 @@ func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval 
 	if w.IsIfAbsent {
 		options = append(options, kvclient.IfAbsent())
 	}
-	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
+	failures, err := w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
+	if !kvclient.IsHeld(err) {
+		return err
+	}
+	puts, err := listRunPuts(ctx, run)
+	if err != nil {
+		return err
+	}
+	return w.recordHeld(ctx, puts, failures)
 }
 
-// send calls write, which sends size bytes, once the window admits it.
-func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) error {
+// send calls write, which sends size bytes, once the window admits it. With kvclient.ErrHeld, it counts the refused mutations as applied.
+func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) (failures []kvclient.Failure, err error) {
 	if size == 0 {
-		return nil
+		return nil, nil
 	}
-	return w.window.send(size, func() error {
+	err = w.window.send(size, func() error {
 		result, err := write()
 		for attemptCount := 1; attemptCount < maxWriteAttempts && canRepeatWrite(err) && ctx.Err() == nil; attemptCount++ {
 			result, err = write()
 		}
-		if err == nil {
+		if failures = result.Failures; err == nil || kvclient.IsHeld(err) {
 			w.written.Add(int64(putCount - result.SkippedCount))
 			w.deleted.Add(int64(deleteCount))
 			w.skipped.Add(int64(result.SkippedCount))
 		}
 		return err
 	})
+	return failures, err
 }
 
 // maxWriteAttempts bounds the calls for one write, each of which the client retries itself.
 const maxWriteAttempts = 10
 
 // canRepeatWrite reports whether the client gave up before its timeout, because the partition could
-// no longer deduplicate the request. A job's writes are idempotent.
+// no longer deduplicate the request, or a hold has refused its retry. A job's writes are idempotent.
 func canRepeatWrite(err error) bool {
-	return errors.Is(err, kvclient.ErrOutcomeUnknown) && errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
+	return errors.Is(err, kvclient.ErrOutcomeUnknown) && (errors.Is(err, kvclient.ErrUnavailable) || errors.Is(err, kvclient.ErrHeld)) && !errors.Is(err, context.DeadlineExceeded)
 }
 
 // GetCounts returns what the writer has done so far.

@@ -24,7 +24,7 @@ func TestWriteIsRepeatedOnlyAfterAnEarlyUnknownOutcome(t *testing.T) {
 		kvclient.ErrPermissionDenied:                                         false,
 	} {
 		writer, nextErr := NewBatchWriter(nil, nil), firstErr
-		err := writer.send(t.Context(), 1, 0, 1, func() (result kvclient.BatchResult, err error) {
+		_, err := writer.send(t.Context(), 1, 0, 1, func() (result kvclient.BatchResult, err error) {
 			err, nextErr = nextErr, nil
 			return result, err
 		})

@@ -70,7 +70,7 @@ type resolveFunc func(stored *Hold, change Hold) *Hold
 func (t *Table) merge(changes []Hold, resolve resolveFunc) *Table {
 	rest := t.listChunks()
 	if len(rest) == 0 {
-		return newTable(buildChunks(mergeHolds(nil, changes, resolve)))
+		return NewTable(mergeHolds(nil, changes, resolve))
 	}
 	chunks := make([]*chunk, 0, len(rest)+len(changes))
 	for len(changes) > 0 {

@@ -11,8 +11,8 @@ const maxPageWork = 256 << 10
 
 // Summary identifies a set of holds. That of a union of disjoint sets is the sum of theirs, however partitions divide them.
 type Summary struct {
-	Count  uint64
-	Digest uint64
+	Count  uint64 `json:"count"`
+	Digest uint64 `json:"digest,string"`
 }
 
 // Add includes other in s.

@@ -20,6 +20,9 @@ type Table struct {
 	memorySize int
 }
 
+// NewTable returns the table of holds, which are valid, sorted and distinct.
+func NewTable(holds []Hold) *Table { return newTable(buildChunks(holds)) }
+
 func newTable(chunks []*chunk) *Table {
 	if len(chunks) == 0 {
 		return nil
@@ -134,7 +137,14 @@ func (t *Table) countCases(key []byte) (count int) {
 }
 
 // Covers reports whether a hold covers key, whose hash is hash.
-func (t *Table) Covers(hash uint64, key []byte) bool {
+func (t *Table) Covers(hash uint64, key []byte) bool { return t.includes(hash, key, false) }
+
+// Includes reports whether one hold covers key or, with isPrefix, every key under it.
+func (t *Table) Includes(key []byte, isPrefix bool) bool {
+	return t.includes(position.HashKey(key), key, isPrefix)
+}
+
+func (t *Table) includes(hash uint64, key []byte, isPrefix bool) bool {
 	if t == nil {
 		return false
 	}
@@ -143,7 +153,7 @@ func (t *Table) Covers(hash uint64, key []byte) bool {
 		return false
 	}
 	for prefix := range t.iteratePrefixes(hash, key) {
-		if len(prefix) == len(key) {
+		if len(prefix) == len(key) && !isPrefix {
 			return true
 		}
 		for first := range t.iterateAt(prefix) {

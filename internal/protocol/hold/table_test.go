@@ -103,6 +103,8 @@ func checkQueries(t *testing.T, random *rand.Rand, table *Table, holds []Hold) {
 		key := newRandomKey(random)
 		expected := slices.ContainsFunc(holds, func(h Hold) bool { return bytes.Equal(key, h.Key) || (h.IsPrefix && bytes.HasPrefix(key, h.Key)) })
 		require.Equal(t, expected, table.Covers(position.HashKey(key), key), "key %q", key)
+		expected = slices.ContainsFunc(holds, func(h Hold) bool { return h.IsPrefix && bytes.HasPrefix(key, h.Key) })
+		require.Equal(t, expected, table.Includes(key, true), "prefix %q", key)
 	}
 	for range 5 {
 		start, end := position.OfKey(newRandomKey(random)), position.OfKey(newRandomKey(random))
@@ -126,8 +128,7 @@ func newKeyHolds(count int) (holds []Hold) {
 
 func TestPagesCoverALargeTable(t *testing.T) {
 	holds := newKeyHolds(20_000)
-	table, err := (*Table)(nil).Add(holds)
-	require.NoError(t, err)
+	table := NewTable(holds)
 	encoded, next := table.ReadPage(position.All(), "other")
 	require.Empty(t, encoded)
 	require.False(t, next.IsEnd(), "a page without a match is bounded too")
@@ -136,8 +137,7 @@ func TestPagesCoverALargeTable(t *testing.T) {
 
 func TestRepeatedAdditionChangesNoChunk(t *testing.T) {
 	holds := newKeyHolds(1000)
-	table, err := (*Table)(nil).Add(holds)
-	require.NoError(t, err)
+	table := NewTable(holds)
 	next, err := table.Add(holds[100:300])
 	require.NoError(t, err)
 	fail := func([]byte) { t.Error("a chunk has changed") }
@@ -165,8 +165,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func BenchmarkCoversAnotherKey(b *testing.B) {
-	table, err := (*Table)(nil).Add(newKeyHolds(1_000_000))
-	require.NoError(b, err)
+	table := NewTable(newKeyHolds(1_000_000))
 	key := []byte("{other}/photo")
 	for b.Loop() {
 		table.Covers(rand.Uint64(), key)

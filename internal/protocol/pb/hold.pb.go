@@ -223,7 +223,7 @@ type HoldPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Next  []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
 	Holds []byte                 `protobuf:"bytes,2,opt,name=holds,proto3" json:"holds,omitempty"`
-	// If the partition starts at from: its prefix holds that start in an earlier partition.
+	// The prefix holds that start before from, and cover it.
 	InheritedHolds []byte `protobuf:"bytes,3,opt,name=inherited_holds,json=inheritedHolds,proto3" json:"inherited_holds,omitempty"`
 	// A hold.Summary.
 	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`

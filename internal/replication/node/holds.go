@@ -37,9 +37,9 @@ func (s *service) listHolds(ctx context.Context, query *pb.HoldQuery) (*pb.ListH
 		page.Count, page.Digest = summary.Count, summary.Digest
 	} else {
 		page.Holds, next = table.ReadPage(interval, query.CaseId)
-		isOfOtherCase := func(h hold.Hold) bool { return query.CaseId != "" && h.Case != query.CaseId }
-		page.InheritedHolds = hold.Append(nil, slices.DeleteFunc(table.ListInherited(interval.Start), isOfOtherCase)...)
 	}
+	isOfOtherCase := func(h hold.Hold) bool { return query.CaseId != "" && h.Case != query.CaseId }
+	page.InheritedHolds = hold.Append(nil, slices.DeleteFunc(table.ListInherited(interval.Start), isOfOtherCase)...)
 	page.Next = next.Encode()
 	return &pb.ListHoldsResponse{Page: page, Watermark: watermark}, nil
 }

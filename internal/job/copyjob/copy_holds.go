@@ -1,0 +1,160 @@
+package copyjob
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/telwick/telwick/internal/job/writejob"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/position"
+)
+
+// holdCopier carries the legal holds of one segment, under one generation of the lock. It removes only holds that a copy from the
+// same source has carried. A hold must not freeze an outdated value, so the steps are compare, then the records, then addMissing.
+type holdCopier struct {
+	source      *kvclient.Client
+	destination kvclient.Writer
+	query       kvclient.HoldQuery
+	sourceID    uint64
+
+	// summary identifies the source's holds at the last compare, if hasCompared.
+	summary     hold.Summary
+	hasCompared bool
+	// missing has the holds of that moment that the destination lacks, in order.
+	missing []hold.Hold
+}
+
+func (c *copier) newHoldCopier() *holdCopier {
+	return &holdCopier{
+		source: c.source, destination: c.reconciler.Writer.Cluster, query: kvclient.HoldQuery{Interval: c.options.Segment.Interval()},
+		sourceID: hold.ComputeSourceID(c.scan.Checkpoint.ClusterID),
+	}
+}
+
+// compareIfChanged calls compare if the source has other holds than at the last one.
+func (h *holdCopier) compareIfChanged(ctx context.Context) (hasChanged bool, err error) {
+	summary, err := h.source.SummarizeHolds(ctx, h.query)
+	if err != nil {
+		return false, fmt.Errorf("source: %w", err)
+	}
+	if h.hasCompared && summary == h.summary {
+		return false, nil
+	}
+	_, err = h.compare(ctx)
+	return true, err
+}
+
+// compare removes the carried holds that the source has released, and reports whether there were any. It sets missing.
+func (h *holdCopier) compare(ctx context.Context) (hasReleased bool, err error) {
+	nextExisting, stop := iter.Pull2(h.destination.Client.ListHolds(ctx, h.query))
+	defer stop()
+	existing, destinationErr, hasExisting := nextExisting()
+	var released []hold.Hold
+	// skipExisting passes the destination's holds up to limit, or all if that is nil. It reports whether one equals limit.
+	skipExisting := func(limit *hold.Hold) (isFound bool) {
+		for hasExisting && destinationErr == nil && (limit == nil || hold.Compare(existing, *limit) <= 0) {
+			if isFound = limit != nil && hold.Compare(existing, *limit) == 0; !isFound && existing.SourceID == h.sourceID {
+				released = append(released, existing)
+			}
+			existing, destinationErr, hasExisting = nextExisting()
+		}
+		return isFound
+	}
+	h.summary, h.hasCompared, h.missing = hold.Summary{}, false, nil
+	for current, err := range h.source.ListHolds(ctx, h.query) {
+		if err != nil {
+			return false, fmt.Errorf("source: %w", err)
+		}
+		h.summary.Add(hold.Summarize(current))
+		if current.SourceID = h.sourceID; !skipExisting(&current) {
+			h.missing = append(h.missing, current)
+		}
+	}
+	if skipExisting(nil); destinationErr == nil && len(h.missing) > 0 {
+		destinationErr = h.destination.Client.CheckHoldsAreSupported(ctx)
+	}
+	if destinationErr == nil {
+		destinationErr = h.destination.RemoveHolds(ctx, released)
+	}
+	if destinationErr != nil {
+		return false, fmt.Errorf("destination: %w", destinationErr)
+	}
+	h.hasCompared = true
+	return len(released) > 0, nil
+}
+
+// addMissing requires that the destination has the records as they were after compare.
+func (h *holdCopier) addMissing(ctx context.Context) error {
+	if err := h.destination.AddHolds(ctx, h.missing); err != nil {
+		return fmt.Errorf("destination: %w", err)
+	}
+	h.missing = nil
+	return nil
+}
+
+// listMissingCells returns intervals that contain the keys which the missing holds cover.
+func (h *holdCopier) listMissingCells() *position.Set {
+	cells := &position.Set{}
+	for _, missing := range h.missing {
+		cells.Add(writejob.GetCell(missing.Key))
+	}
+	return cells
+}
+
+// liftCovering removes the carried holds that cover one of keys, and reports whether there were any. The source has changed those
+// keys, so it has released their holds at some moment. The next compare finds the ones that it has added again.
+func (h *holdCopier) liftCovering(ctx context.Context, sortedKeys []string) (hasLifted bool, err error) {
+	var lifted []hold.Hold
+	for existing, err := range h.destination.Client.ListHolds(ctx, h.query) {
+		if err != nil {
+			return false, fmt.Errorf("destination: %w", err)
+		}
+		index, isEqual := slices.BinarySearch(sortedKeys, string(existing.Key))
+		isCovering := isEqual || (existing.IsPrefix && index < len(sortedKeys) && strings.HasPrefix(sortedKeys[index], string(existing.Key)))
+		if isCovering && existing.SourceID == h.sourceID {
+			lifted = append(lifted, existing)
+		}
+	}
+	h.hasCompared = false
+	if err := h.destination.RemoveHolds(ctx, lifted); err != nil {
+		return false, fmt.Errorf("destination: %w", err)
+	}
+	return len(lifted) > 0, nil
+}
+
+// runPass copies the remaining intervals, again while the source's releases explain a refusal. It leaves the refused ones remaining.
+func (r *copyRun) runPass(ctx context.Context, holds *holdCopier) error {
+	if _, err := holds.compare(ctx); err != nil {
+		return err
+	}
+	// An earlier process may have read these keys before they got their holds.
+	for outdated := r.progress.selectFinished(holds.listMissingCells(), r.options.Segment.Interval()); ; {
+		if err := r.copyRemaining(ctx); err != nil {
+			return err
+		}
+		if refusal := r.reconciler.Writer.Held.Take(); refusal != nil {
+			// The holds that the source has added since are left to a later pass.
+			missing := holds.missing
+			hasReleased, err := holds.compare(ctx)
+			if err != nil || !hasReleased {
+				return cmp.Or(err, error(refusal))
+			}
+			holds.missing = slices.DeleteFunc(holds.missing, func(h hold.Hold) bool {
+				_, wasMissing := slices.BinarySearchFunc(missing, h, hold.Compare)
+				return !wasMissing
+			})
+			holds.hasCompared = false
+			continue
+		}
+		if len(outdated) == 0 || r.follower != nil {
+			return nil
+		}
+		r.progress.repeatIntervals(outdated)
+		outdated = nil
+	}
+}

@@ -1,0 +1,101 @@
+package holds
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/jobtest"
+)
+
+func newCopyJob(t *testing.T, source, destination processCluster, flags ...string) *jobtest.CopyJob {
+	return jobtest.NewCopyJob(t, source.TestCluster, destination.TestCluster, flags...)
+}
+
+func requireSameState(t *testing.T, source, destination processCluster) {
+	t.Helper()
+	jobtest.AssertSameRecords(t, source.ReadRecords(t), destination.ReadRecords(t))
+	require.Equal(t, source.listHolds(t), destination.listHolds(t))
+}
+
+func TestCopyReleasesOnlyTheHoldsThatItHasCarried(t *testing.T) {
+	t.Parallel()
+	source, destination := startCluster(t, newRecords()), startCluster(t, nil)
+	source.addSampleHolds(t)
+	newCopyJob(t, source, destination).Run(t, 0)
+	requireSameState(t, source, destination)
+
+	destination.Run(t, 0, "hold", "add", "--case", "second", "--key", "invoice") // It is now the destination's own.
+	for _, caseID := range []string{"first", "second"} {
+		source.Run(t, 0, "hold", "remove", "--case", caseID)
+	}
+	source.PutRecords(t, jobtest.RecordMap{"invoice": "unpaid", "{u}/photo/1": "edited"})
+	source.DeleteKeys(t, "{u}/photo/2")
+	job := newCopyJob(t, source, destination, "--delete")
+	for range 2 {
+		require.Contains(t, job.Run(t, 1).Stderr, "1 keys are under a legal hold, and were neither overwritten nor deleted:\n  \"invoice\"")
+	}
+	require.Equal(t, sampleHolds[1:], destination.listHolds(t))
+	jobtest.AssertSameRecords(t, jobtest.MergeRecords(source.ReadRecords(t), jobtest.RecordMap{"invoice": "paid"}), destination.ReadRecords(t))
+
+	destination.Run(t, 0, "hold", "remove", "--case", "second")
+	job.Run(t, 0)
+	requireSameState(t, source, destination)
+}
+
+func TestCopyKeepsANewKeyUnderACarriedPrefix(t *testing.T) {
+	t.Parallel()
+	source, destination := startCluster(t, newRecords()), startCluster(t, nil)
+	source.addSampleHolds(t)
+	newCopyJob(t, source, destination).Run(t, 0)
+	destination.PutRecords(t, jobtest.RecordMap{"{u}/photo/3": "uploaded after the cut-over"})
+	require.Contains(t, newCopyJob(t, source, destination, "--delete", "--overwrite", "--follow").Run(t, 1).Stderr, `"{u}/photo/3"`)
+	require.Contains(t, destination.ReadRecords(t), "{u}/photo/3")
+}
+
+func TestResumedCopyHoldsNoOutdatedValue(t *testing.T) {
+	t.Parallel()
+	records := jobtest.MakeSmallRecords(500, "old")
+	source, destination := startCluster(t, records), startCluster(t, nil)
+	job := newCopyJob(t, source, destination)
+	job.StartSlowPass(t).Interrupt(t)
+	source.PutRecords(t, jobtest.MakeSmallRecords(500, "new"))
+	arguments := []string{"hold", "add", "--case", "case"}
+	for key := range records {
+		arguments = append(arguments, "--key", key)
+	}
+	source.Run(t, 0, arguments...)
+	job.Run(t, 0)
+	requireSameState(t, source, destination)
+}
+
+func TestFollowingCopyTracksTheHolds(t *testing.T) {
+	t.Parallel()
+	source, destination := startCluster(t, newRecords()), startCluster(t, nil)
+	follower := newCopyJob(t, source, destination, "--follow").Start(t)
+	waitForHolds := func(expected []string) {
+		jobtest.WaitUntil(t, "the destination has the holds", func() bool { return slices.Equal(expected, destination.listHolds(t)) })
+	}
+	jobtest.MeasureLag(t, source.TestCluster, destination.TestCluster, jobtest.Timeout)
+	source.addSampleHolds(t)
+	waitForHolds(sampleHolds)
+
+	// The copy never sees the source without the hold.
+	require.NoError(t, follower.Process.Signal(syscall.SIGSTOP))
+	source.Run(t, 0, "hold", "remove", "--case", "first")
+	source.DeleteKeys(t, "{u}/photo/2")
+	source.addSampleHolds(t)
+	require.NoError(t, follower.Process.Signal(syscall.SIGCONT))
+	jobtest.MeasureLag(t, source.TestCluster, destination.TestCluster, jobtest.Timeout)
+	source.Run(t, 0, "hold", "remove", "--case", "second")
+	waitForHolds(sampleHolds[:1])
+
+	require.NoError(t, follower.Process.Signal(syscall.SIGSTOP))
+	source.Run(t, 0, "hold", "add", "--case", "last", "--key", "{u}/note")
+	source.SetReadOnly(t)
+	require.NoError(t, follower.Process.Signal(syscall.SIGCONT))
+	follower.WaitForExit(t, 0)
+	requireSameState(t, source, destination)
+}
