@@ -13,6 +13,8 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
+const heldCopyAdvice = "The destination stays locked. Remove those holds there and repeat the command, or run `telwick cluster unlock` there."
+
 func init() { registerCommand(newCopyCommand) }
 
 func newCopyCommand() *cobra.Command {
@@ -84,7 +86,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 					return withExitCode(exitIncomplete, err)
 				}
 				if kvclient.IsHeld(err) {
-					return fmt.Errorf("%w\nThe destination stays locked. Remove those holds there and repeat the command, or run `telwick cluster unlock` there.", err)
+					return fmt.Errorf("%w\n%s", err, heldCopyAdvice)
 				}
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)

@@ -16,6 +16,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
@@ -23,9 +24,9 @@ import (
 type virtualCluster struct{ *virtualcluster.Cluster }
 
 // runVirtualCluster runs test on three nodes with two partitions.
-func runVirtualCluster(t *testing.T, test func(virtualCluster)) {
+func runVirtualCluster(t *testing.T, test func(virtualCluster), options ...func(*server.Config)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(virtualCluster{virtualcluster.StartOfSize(t, 3, 2)}) })
+	synctest.Test(t, func(t *testing.T) { test(virtualCluster{virtualcluster.StartOfSize(t, 3, 2, options...)}) })
 }
 
 func newKeyHold(caseID, key string) hold.Hold { return hold.Hold{Case: caseID, Key: []byte(key)} }
@@ -259,4 +260,18 @@ func TestCutHasTheHoldsOfItsMoment(t *testing.T) {
 		require.NoError(c, err)
 		require.Equal(c, []hold.Hold{newKeyHold("earlier", "key")}, c.listHolds(kvclient.HoldQuery{Cut: cut.ID}))
 	})
+}
+
+func TestNodeRefusesHoldsBeyondItsMemory(t *testing.T) {
+	runVirtualCluster(t, func(c virtualCluster) {
+		holds := make([]hold.Hold, 9000) // 36 MB
+		for i := range holds {
+			holds[i] = newKeyHold("large", fmt.Sprintf("%04000d", i))
+		}
+		err := c.Store.AddHolds(c.Context(), holds)
+		require.ErrorIs(c, err, kvclient.ErrTooLarge)
+		require.ErrorContains(c, err, "32 MiB")
+		require.Greater(c, c.removeCase("large"), 7000)
+		c.addHolds(holds[0])
+	}, func(config *server.Config) { config.Memory = server.MinMemory })
 }

@@ -153,7 +153,7 @@ func (e *Export) readHoldFile(ctx context.Context, file File, visit func(hold.Ho
 			err = errors.New("it is outside the file's interval")
 		}
 		if err != nil && lines.Err() == nil {
-			return e.newFileError(file, fmt.Errorf("hold %d: %v", count+1, err))
+			return e.newFileError(file, fmt.Errorf("hold %d: %w", count+1, err))
 		}
 		if err == nil && !visit(h) {
 			return nil

@@ -9,6 +9,7 @@ from ._errors import (
     ConditionFailedError,
     CutLostError,
     Error,
+    HeldError,
     IncompleteScanError,
     InvalidPageError,
     NotAtomicError,
@@ -17,6 +18,7 @@ from ._errors import (
     UnavailableError,
     WrongClusterError,
 )
+from ._hold import Hold
 from ._page import Listing, Page, Record
 from ._tls import load_tls
 
@@ -29,6 +31,8 @@ __all__ = [
     "Cut",
     "CutLostError",
     "Error",
+    "HeldError",
+    "Hold",
     "IncompleteScanError",
     "InvalidPageError",
     "Listing",

@@ -34,7 +34,7 @@ class BatchResult:
     """versions and values have an element for each mutation: the version that it wrote and the result of its add, or None.
 
     failed_indexes lists the mutations that had no effect, and failure_reasons has "condition_failed", "not_integer" or
-    "overflow" for each of those.
+    "overflow" for each of those, and in a HeldError also "held".
     """
 
     versions: list[int | None]

@@ -9,6 +9,7 @@ from ._checkpoint import Checkpoint
 from ._cut import Cut, build_create_request, build_delete_request, build_renew_request, get_cut_id, parse_cuts
 from ._encoding import encode_contains, encode_key, encode_text, encode_value
 from ._errors import Error, OutcomeUnknownError
+from ._hold import Hold, add_holds, list_holds, remove_holds
 from ._http import Request
 from ._keys import delete_prefix, fetch_records
 from ._page import Listing, Page, PageRequest, Record
@@ -89,7 +90,7 @@ class Client:
     def delete_prefix(self, prefix: bytes | str) -> int:
         """Delete the keys under prefix, which must contain a whole {tag}, and return their count. It is not atomic.
 
-        It skips held keys, and then raises an Error with the code "held". After OutcomeUnknownError, call it again.
+        It skips held keys, and then raises HeldError. After OutcomeUnknownError, call it again.
         """
         return delete_prefix(self._transport, encode_key(prefix))
 
@@ -97,6 +98,7 @@ class Client:
         """Apply up to 10,000 mutations and 16 MiB, not atomically. Each is a Mutation, or a key and a value; None deletes.
 
         A failed condition or add raises nothing: the result lists it, and the other mutations are applied.
+        A held key raises HeldError, which lists it, after the other mutations are applied.
         """
         return send_batch(self._transport, mutations, is_atomic=False)
 
@@ -107,6 +109,18 @@ class Client:
         None is then applied.
         """
         return send_batch(self._transport, mutations, is_atomic=True)
+
+    def add_holds(self, holds: Iterable[Hold]) -> None:
+        """Return once the cluster enforces holds. It is not atomic, so call it again after an error."""
+        add_holds(self._transport, holds)
+
+    def remove_holds(self, case: str) -> int:
+        """Remove every hold of case, and return their count. It needs the admin role. Call it again after an error."""
+        return remove_holds(self._transport, case)
+
+    def list_holds(self, case: str | None = None) -> Generator[Hold, None, None]:
+        """Yield the holds of case, or of every case."""
+        return list_holds(self._transport, case)
 
     def create_cut(self, prefix: bytes | str = b"", *, ttl_seconds: float = _DEFAULT_CUT_TTL_SECONDS) -> Cut:
         """Return a cut with every write that was acknowledged before the call. A prefix with a whole {tag} limits its keys."""

@@ -2,7 +2,7 @@ from collections.abc import Sequence
 
 
 class Error(Exception):
-    """A failed request. It changed nothing, unless it is an OutcomeUnknownError.
+    """A failed request. It changed nothing, unless it is an OutcomeUnknownError, or the HeldError of several keys.
 
     code is the API's error code, or empty if no node sent one.
     """
@@ -16,6 +16,17 @@ class ConditionFailedError(Error):
     """A key does not meet if_version or if_absent, or an add has failed.
 
     After a commit, failed_indexes and failure_reasons are as in BatchResult.
+    """
+
+    failed_indexes: Sequence[int] = ()
+    failure_reasons: Sequence[str] = ()
+    response_body = b""
+
+
+class HeldError(Error):
+    """A write would overwrite or delete a key under a legal hold.
+
+    After a batch, failed_indexes and failure_reasons are as in BatchResult. write_batch has applied the other mutations.
     """
 
     failed_indexes: Sequence[int] = ()

@@ -14,6 +14,7 @@ from ._errors import (
     ConditionFailedError,
     CutLostError,
     Error,
+    HeldError,
     NotAtomicError,
     OutcomeUnknownError,
     UnavailableError,
@@ -138,8 +139,8 @@ def _convert_error_response(address: str, response: Response, *, may_apply: bool
         is_retryable = response.status == 429 or response.status >= 500
     if may_apply and not 300 <= response.status < 500:
         return OutcomeUnknownError(message, code)
-    if code == "condition_failed":
-        error = ConditionFailedError(message, code)
+    if code in ("condition_failed", "held"):
+        error = (HeldError if code == "held" else ConditionFailedError)(message, code)
         error.failed_indexes, error.failure_reasons = reply.get("failed_indexes", []), reply.get("failure_reasons", [])
         error.response_body = response.body
         return error

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from urllib.parse import urlencode
 
 from ._encoding import encode_base64, encode_key
-from ._errors import Error, OutcomeUnknownError, UnavailableError
+from ._errors import Error, HeldError, OutcomeUnknownError, UnavailableError
 from ._http import Request
 from ._limits import MAX_GET_MANY_KEY_COUNT, check_limit
 from ._page import Record
@@ -44,5 +44,5 @@ def delete_prefix(transport: Transport, prefix: bytes) -> int:
             message = f"the deletion stopped after at least {deleted_count} keys: {error!r}"
             raise OutcomeUnknownError(message, error.code if isinstance(error, Error) else "") from error
     if held_count:
-        raise Error(f"{held_count} keys under {prefix!r:.80} are held and remain, and {deleted_count} were deleted", "held")
+        raise HeldError(f"{held_count} keys under {prefix!r:.80} are held and remain, and {deleted_count} were deleted", "held")
     return deleted_count

@@ -1,0 +1,75 @@
+"""Adds, lists and removes legal holds."""
+
+import json
+from binascii import a2b_base64
+from collections.abc import Generator, Iterable
+from dataclasses import KW_ONLY, dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+from ._encoding import encode_base64, encode_key
+from ._errors import Error
+from ._http import Request
+from ._position import find_tag
+from ._transport import Transport
+
+_HOLDS_PER_REQUEST = 10_000
+_MAX_REQUEST_SIZE = 4 << 20
+
+
+@dataclass(frozen=True)
+class Hold:
+    """A legal hold on exactly one of key and prefix. A prefix starts with a whole {tag}.
+
+    A covered key can be created, and can then be neither overwritten nor deleted.
+    """
+
+    case: str
+    _: KW_ONLY
+    key: bytes | str | None = None
+    prefix: bytes | str | None = None
+
+
+def add_holds(transport: Transport, holds: Iterable[Hold]) -> None:
+    requests: list[list[str]] = []
+    size = 0
+    for encoded in map(_encode_hold, holds):
+        if not requests or len(requests[-1]) == _HOLDS_PER_REQUEST or size > _MAX_REQUEST_SIZE:
+            requests.append([])
+            size = 0
+        requests[-1].append(encoded)
+        size += len(encoded)
+    for encoded_holds in requests:
+        body = '{"holds":[' + ",".join(encoded_holds) + "]}"
+        transport.send_with_retries(Request("POST", "/v1/holds", body.encode(), is_repeatable=True))
+
+
+def _encode_hold(hold: Hold) -> str:
+    key, prefix = encode_key(hold.key or b""), encode_key(hold.prefix or b"")
+    if not hold.case or bool(key) == bool(prefix) or (prefix and not find_tag(prefix)):
+        raise ValueError(
+            f"{hold!r:.200}: expected a case, and exactly one of a key and a prefix that starts with a whole {{tag}}"
+        )
+    return json.dumps({"case": hold.case, "key" if key else "prefix": encode_base64(key or prefix)})
+
+
+def list_holds(transport: Transport, case: str | None) -> Generator[Hold, None, None]:
+    for page in _read_pages(transport, "GET", case):
+        for fields in page["holds"]:
+            yield Hold(fields["case"], **{name: a2b_base64(fields[name]) for name in ("key", "prefix") if name in fields})
+
+
+def remove_holds(transport: Transport, case: str) -> int:
+    return sum(page["removed_count"] for page in _read_pages(transport, "DELETE", case))
+
+
+def _read_pages(transport: Transport, method: str, case: str | None) -> Generator[dict[str, Any], None, None]:
+    query, is_done = {} if case is None else {"case": case}, False
+    while not is_done:
+        body = transport.send_with_retries(Request(method, "/v1/holds?" + urlencode(query), is_repeatable=True)).body
+        try:
+            page = json.loads(body)
+            query["token"], is_done = page["next_token"], page["done"]
+        except (KeyError, TypeError, ValueError) as error:
+            raise Error(f"the response is no page of holds: {body[:200]!r}") from error
+        yield page
