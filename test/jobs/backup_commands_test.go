@@ -99,6 +99,7 @@ func TestMergeErasesKeysAndTheNextIncrementStoresTheLiveOnes(t *testing.T) {
 	}
 	cluster.PutRecords(t, kept)
 	cluster.PutRecords(t, erased)
+	cluster.AllowDividedTags(t)
 	var partition struct{ ID int }
 	require.NoError(t, json.Unmarshal([]byte(cluster.Run(t, 0, "partition", "locate", "{tag}", "--json").Stdout), &partition))
 	cluster.Run(t, 0, "partition", "split", fmt.Sprint(partition.ID))

@@ -33,11 +33,16 @@ type FaultInjector struct {
 	Counts  struct{ Writes, Splits, Moves, kills atomic.Int64 }
 }
 
+// AllowDividedTags lets splits put bounds between keys with equal hashes.
+func (c *TestCluster) AllowDividedTags(t *testing.T) {
+	operator := admin.New(admin.Config{Endpoints: c.Endpoints(), Timeout: Timeout})
+	defer operator.Close()
+	(&testcluster.Cluster{Cluster: c.Cluster, Admin: operator}).AllowDividedTags(t)
+}
+
 // StartFaults needs a cluster of four nodes. If hasWrites is set, it also writes and deletes keys. Its splits can divide any tag.
 func StartFaults(t *testing.T, cluster *TestCluster, hasWrites bool) *FaultInjector {
-	operator := admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: Timeout})
-	defer operator.Close()
-	(&testcluster.Cluster{Cluster: cluster.Cluster, Admin: operator}).AllowDividedTags(t)
+	cluster.AllowDividedTags(t)
 	return StartFaultsWithWholeTags(t, cluster, hasWrites)
 }
 
