@@ -8,10 +8,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 
@@ -56,6 +59,28 @@ func (w *workload) runTransfers(ctx context.Context, c *client.Client, clientInd
 			if !sleep(ctx, drawDuration(w.random, 2*w.config.MaxThinkTime)) {
 				return
 			}
+		}
+	}
+}
+
+// runLedgerSplits divides the ledgers in turn, which a split near the median seldom does. Under faults, any request may fail.
+func (w *workload) runLedgerSplits(ctx context.Context) {
+	pool, endpoints := wire.NewPool(&wire.Dialer{Network: w.network.StartHost("splitter")}), listEndpoints(w.machines)
+	defer pool.Close()
+	for ledgerIndex := 0; ledgerIndex < maxLedgerCount-1 && sleep(ctx, drawDuration(w.random, faultDuration)); {
+		key := fmt.Append(nil, formatLedgerTag(ledgerIndex), accountInfix, accountCount/2)
+		partition, err := w.admin.LocatePartition(ctx, key)
+		if err != nil {
+			continue
+		}
+		request := &pb.SplitRequest{PartitionId: partition.ID, Epoch: partition.Epoch, Position: position.OfKey(key).Encode()}
+		for _, address := range endpoints { // Only the leader accepts it.
+			callCtx, cancel := context.WithTimeout(ctx, time.Second)
+			_, _ = wire.MethodSplit.Call(callCtx, pool, wire.Target{Address: address}, request)
+			cancel()
+		}
+		if partition, err = w.admin.LocatePartition(ctx, key); err == nil && partition.Start == position.OfKey(key) {
+			ledgerIndex++
 		}
 	}
 }

@@ -107,6 +107,7 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 	}
 	actors.Go(func() { w.runBulkLoad(ctx) })
 	actors.Go(func() { w.runCuts(ctx) })
+	actors.Go(func() { w.runLedgerSplits(ctx) })
 	for _, thinkTimeFactor := range []int{4, 60} {
 		actors.Go(func() { w.runChangeScans(ctx, thinkTimeFactor) })
 	}

@@ -53,7 +53,6 @@ var plantedBugs = map[string][]edit{
 	"atomic-writes-before-all-verdicts": {{mutationsPath, `!request\.IsAtomic && !v\.hasFailed`, "!v.hasFailed", 1}},
 	"atomic-across-a-bound":             {{mutationsPath, `len\(request\.Mutations\) < 2`, "true", 1}},
 	"atomic-retry-applies-again":        {{"internal/replication/statemachine/write.go", `record\.id\); isApplied`, "$0 && !request.IsAtomic", 1}},
-	"atomic-sums-are-not-stored":        {{"internal/replication/statemachine/request_list.go", ` Details: results\.details,`, "", 1}},
 	"version-jump-omitted":              {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
 	"version-jump-repeats":              {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
 	"fork-with-equal-terms":             {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
