@@ -21,12 +21,15 @@ func TestLastReleaseAppliesNoAtomicBatchOrAddAsAPlainOne(t *testing.T) {
 		store := cluster.Connect(t, name, cluster.Nodes()[0], wire.TCP{}).(testcluster.Committer)
 		require.ErrorContains(t, store.Commit(t.Context(), put), refusal)
 	}
-	_, err := cluster.Client.Batch(t.Context(), add)
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints()})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Batch(t.Context(), add)
 	require.ErrorIs(t, err, client.ErrInvalidArgument)
 	put[0].IfVersion = 1
-	result, err := cluster.Client.Batch(t.Context(), put)
+	result, err := store.Batch(t.Context(), put)
 	require.NoError(t, err)
 	require.Equal(t, []client.Failure{{Index: 0, Err: client.ErrConditionFailed}}, result.Failures)
-	_, err = cluster.Client.Get(t.Context(), key)
+	_, err = store.Get(t.Context(), key)
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
