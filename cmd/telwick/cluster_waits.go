@@ -29,6 +29,9 @@ func describeWaits(status *admin.Status) (lines []string) {
 		}
 	}
 	addLine(downIDs, "Start nodes %s on their data.")
+	if len(downIDs) > 0 && status.UnavailablePartitionCount == 0 && status.SystemPartition.IsAvailable {
+		return append(lines, "Every partition serves meanwhile. The wait also ends once repair has replaced those nodes, which `telwick node declare-lost ID` starts at once.")
+	}
 	remedy, risk := "If the wait does not end, `telwick cluster recover` ends it.", "It loses no acknowledged write, unless a disk was restored, cloned or damaged."
 	if len(downIDs) > 0 {
 		remedy = fmt.Sprintf("If nodes %s will never return, `telwick cluster recover` continues without them.", formatIDs(downIDs))

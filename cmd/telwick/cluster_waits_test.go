@@ -21,3 +21,11 @@ func TestStatusAdvisesARecoveryOnlyForAwaitedNodesThatAreDown(t *testing.T) {
 	status.AtRiskPartitionIDs = []uint64{7}
 	require.Contains(t, describeWaits(status), advice+"It can lose acknowledged writes of partitions 7.")
 }
+
+func TestStatusAdvisesNoRecoveryWhileEveryPartitionServes(t *testing.T) {
+	status := &admin.Status{
+		Nodes: []admin.NodeStatus{{ID: 3, State: admin.StateDown}}, AwaitedNodeIDs: []uint64{3}, SystemPartition: admin.SystemStatus{IsAvailable: true}}
+	advice := strings.Join(describeWaits(status), "\n")
+	require.NotContains(t, advice, "cluster recover")
+	require.Contains(t, advice, "node declare-lost")
+}

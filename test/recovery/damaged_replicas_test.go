@@ -34,6 +34,8 @@ type damageOptions struct {
 	hasShortPurge bool
 	// replacesDisk starts node 3 on an empty disk instead.
 	replacesDisk bool
+	// intactCount spares that many of the last nodes.
+	intactCount int
 }
 
 // damageDifferentBlocks gives each node a flipped bit in another block of one file.
@@ -55,7 +57,7 @@ func (c *recoveryCluster) damageDifferentBlocks(options damageOptions) (values m
 	}
 	time.Sleep(5 * time.Second)
 	synctest.Wait()
-	for index, node := range c.Nodes {
+	for index, node := range c.Nodes[:len(c.Nodes)-options.intactCount] {
 		if options.damagesSameBlock {
 			index = 0
 		}
@@ -80,7 +82,7 @@ func (c *recoveryCluster) damageDifferentBlocks(options damageOptions) (values m
 func findDamagedKey(values map[string][]byte, nodeIndex int) string {
 	keys := slices.Collect(maps.Keys(values))
 	slices.SortFunc(keys, func(a, b string) int { return position.OfKey([]byte(a)).Compare(position.OfKey([]byte(b))) })
-	return keys[[]int{3, 1, 5}[nodeIndex]] // In this order, the first two senders do not complete a snapshot.
+	return keys[[]int{3, 1, 5, 7, 0}[nodeIndex]] // In this order, the first two senders do not complete a snapshot.
 }
 
 func (c *recoveryCluster) countRebuiltReplicas() (count int) {
@@ -136,6 +138,19 @@ func TestReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 		t.Run(fmt.Sprint("replacesDisk=", replacesDisk), func(t *testing.T) {
 			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 				require.NoError(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{replacesDisk: replacesDisk}), damagedCount))
+			})
+		})
+	}
+}
+
+func TestFiveReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
+	for _, damagedCount := range []int{2, 3, 5} {
+		t.Run(fmt.Sprint("damagedCount=", damagedCount), func(t *testing.T) {
+			runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+				require.NoError(c, c.Admin.ChangeReplicaCount(c.Context(), 5))
+				values := c.damageDifferentBlocks(damageOptions{intactCount: 5 - damagedCount})
+				c.detectDamageByCheck(values)
+				require.NoError(c, c.waitForRebuiltReplicas(values, damagedCount))
 			})
 		})
 	}

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,5 +123,39 @@ func TestTwoFailuresJustAfterNewNodesHaveGotTheirReplicasEndNoLease(t *testing.T
 		c.stopNodes(1, 2)
 		time.Sleep(time.Minute)
 		c.WriteRecords()
+	})
+}
+
+func TestVoterThatRebootsAsAnotherDiesServesAgainAfterTheRepair(t *testing.T) {
+	runWithFiveReplicas(t, 5, func(c cluster) {
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "auto-recover-after", "10s"))
+		c.stopNodes(2, 1)
+		c.Nodes[1].Config.Markers = &lineage.MemoryMarkers{}
+		c.Nodes[1].Start()
+		status := c.GetStatusAfter(2 * time.Minute)
+		require.Equal(c, []uint64{1}, status.AwaitedNodeIDs)
+		require.Zero(c, status.UnavailablePartitionCount)
+		c.WriteRecords()
+
+		c.AddNode("added", virtualcluster.NewDisk())
+		require.NoError(c, c.Admin.DeclareLost(c.Context(), 1))
+		c.waitForVoters(5, 1)
+		c.WaitForReadiness(c.Nodes[1], http.StatusOK)
+		require.Empty(c, c.GetStatusAfter(0).Recoveries)
+	})
+}
+
+func TestNewClientServesThroughTheLastOfThreeEndpoints(t *testing.T) {
+	runWithFiveReplicas(t, 5, func(c cluster) {
+		for _, host := range []string{"n0", "n1"} {
+			c.BlockLinks(host, "n0", "n1", "n2", "n3", "n4", "client")
+		}
+		store, err := kvclient.New(kvclient.Config{Endpoints: []string{"n0:7400", "n1:7400", "n2:7400"}, Network: c.Network.StartHost("client")})
+		require.NoError(c, err)
+		defer store.Close()
+		for index := range virtualcluster.RecordCount {
+			_, err := store.Put(c.Context(), fmt.Append(nil, "key", index), []byte("value"))
+			require.NoError(c, err)
+		}
 	})
 }
