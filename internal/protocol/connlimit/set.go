@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// idleTimeout exceeds the time for which a request waits without traffic.
-	idleTimeout = 15 * time.Second
+	// IdleTimeout exceeds the time for which a request waits without traffic.
+	IdleTimeout = 15 * time.Second
 	// A caller sends its first bytes as soon as it has connected, and the next within a round trip.
 	firstByteTimeout = 100 * time.Millisecond
 	roundTripTimeout = time.Second
@@ -37,10 +37,10 @@ func NewSet(descriptorLimit, maxClientCount int) *Set {
 	computeLimit := func(shares, maxCount int) int { return max(min(shareSize*shares, maxCount), 1) }
 	return &Set{
 		Handshakes: New(Config{Limit: computeLimit(5, maxClientCount/4), IdleTimeout: roundTripTimeout, InitialTimeout: firstByteTimeout}),
-		Peers:      New(Config{Limit: computeLimit(24, maxPeerCount), IdleTimeout: idleTimeout}),
+		Peers:      New(Config{Limit: computeLimit(24, maxPeerCount), IdleTimeout: IdleTimeout}),
 		Operators:  New(Config{Limit: computeLimit(2, maxOperatorCount), IdleTimeout: roundTripTimeout}),
-		Clients:    New(Config{Limit: computeLimit(16, maxClientCount), IdleTimeout: idleTimeout}),
-		Gateway:    New(Config{Limit: computeLimit(16, maxClientCount), IdleTimeout: idleTimeout}),
+		Clients:    New(Config{Limit: computeLimit(16, maxClientCount), IdleTimeout: IdleTimeout}),
+		Gateway:    New(Config{Limit: computeLimit(16, maxClientCount), IdleTimeout: IdleTimeout}),
 		Probes:     New(Config{Limit: computeLimit(1, maxProbeCount), IdleTimeout: roundTripTimeout, InitialTimeout: firstByteTimeout}),
 	}
 }

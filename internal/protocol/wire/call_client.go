@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -88,9 +89,7 @@ func (c *clientConn) run(ctx context.Context) {
 		if !stop() {
 			err = context.Cause(ctx)
 		}
-		if notify := c.pool.OnDisconnect; notify != nil && !c.key.isLarge && !c.key.target.isWriter && !errors.Is(err, errIdle) && c.pool.ctx.Err() == nil {
-			notify(c.key.target)
-		}
+		c.reportDisconnect(err)
 		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "connection to %s: %v", c.key.target.Address, err)
 	}
 	c.cancel(err)
@@ -104,6 +103,17 @@ func (c *clientConn) run(ctx context.Context) {
 	c.mu.Unlock()
 	for _, call := range calls {
 		call.complete(nil, err)
+	}
+}
+
+// reportDisconnect omits a connection that a full node may have closed for being idle. Its successor would only displace another.
+func (c *clientConn) reportDisconnect(err error) {
+	wasBusy := func(conn *clientConn) bool {
+		return conn != nil && time.Since(conn.startTime)-time.Duration(conn.lastInputDelay.Load()) < connlimit.IdleTimeout-time.Second
+	}
+	isOrdinary, isClosedLocally := !c.key.isLarge && !c.key.target.isWriter, errors.Is(err, errIdle) || c.pool.ctx.Err() != nil
+	if c.pool.OnDisconnect != nil && isOrdinary && !isClosedLocally && (wasBusy(c) || wasBusy(c.writer.Load())) {
+		c.pool.OnDisconnect(c.key.target)
 	}
 }
 

@@ -243,3 +243,18 @@ func TestRefusedWriterConnectionIsRarelyDialledAgain(t *testing.T) {
 		require.EqualValues(t, 2, refusalCount.Load())
 	})
 }
+
+func TestPoolReportsOnlyTheLossOfARecentlyUsedConnection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, network *simnet.Network) {
+		var disconnectCount atomic.Int64
+		f.pool.OnDisconnect = func(wire.Target) { disconnectCount.Add(1) }
+		for _, idleTime := range []time.Duration{time.Second, connlimit.IdleTimeout} {
+			_, err := f.echo(t.Context(), nil)
+			require.NoError(t, err)
+			time.Sleep(idleTime)
+			network.ResetConnections("server")
+			time.Sleep(time.Second)
+			require.EqualValues(t, 1, disconnectCount.Load())
+		}
+	})
+}

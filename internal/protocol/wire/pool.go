@@ -31,7 +31,7 @@ const maxIdleBatchSize = 4 << 20
 // It dials on demand, and drops a connection that is idle,
 // that stays silent while calls wait, or that is the least recently used of too many.
 type Pool struct {
-	// OnDisconnect, which may be set before the first call, receives the target of an established connection for
+	// OnDisconnect, which may be set before the first call, receives the target of a recently used connection for
 	// small requests that has failed or that the node has closed. It must not block.
 	OnDisconnect func(Target)
 
@@ -72,12 +72,12 @@ func (p *Pool) Close() {
 	p.goroutines.Wait()
 }
 
-// ListConnectedTargets returns the targets of the established, direct connections for small requests.
+// ListConnectedTargets returns the targets of the established, direct connections for small requests that name a node ID.
 func (p *Pool) ListConnectedTargets() (targets []Target) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for key, conn := range p.conns {
-		if !key.isLarge && key.target.ProxyAddress == "" && conn.isConnected.Load() {
+		if !key.isLarge && key.target.ProxyAddress == "" && key.target.NodeID != 0 && conn.isConnected.Load() {
 			targets = append(targets, key.target)
 		}
 	}
