@@ -1,0 +1,57 @@
+# Atomic batches, conditions and adds
+
+## Problem
+
+A photo service on 0.3.0 kept a record, two index entries and a quota under each user's tag. Ten kills of it left 38 photos in two albums, 24 in no index and 58 wrong quotas.
+Its backfill by `Batch` lost 487 and 534 acknowledged edits in two runs. A conditional put for each record lost none, and raised users' put p99 from 4 ms to 84 and 252 ms.
+A counter by conditional puts reached 798 updates/s with one writer and 287 with 64, against 24,000 plain puts of that key. These runs shared 3 vCPUs with other work.
+
+## Scope
+
+| Option | Result |
+| --- | --- |
+| Two-phase commit across tags | Not built. Every get and page would resolve pending writes, which ends the sending of unread blocks. Two commits in sequence exceed 10 ms, and a recovery of one partition would break atomicity in others |
+| **One tag, in one log entry** | Chosen. A request already applied in one entry, so it only lacked evaluation before the first write |
+
+## A retry across a split
+
+The client divides a plain request when it learns of a split. An atomic one must stay whole, and an earlier attempt may have applied.
+
+| Option | Problem |
+| --- | --- |
+| The client refuses once its routes divide the keys | After a lost reply it can only say "outcome unknown", although both sides have the result |
+| The leader refuses before the log | It does not see the deduplication table, so the same |
+| **Send it to the owner of its first key, which decides as it applies** | Chosen. It searches the inherited table, checks that the request cannot have been evicted, and only then answers `not_atomic`. Partitions only shrink, so that holds for every attempt. A refusal costs a log entry |
+
+A divided tag refuses every batch of several keys, even one that lies on one side. Otherwise an application would fail on some keys only.
+
+The table keeps the sums, so a retry gets the same ones. Such a record weighs 3 and more, because its message takes several times the memory of a plain record.
+Leaving the sums out of snapshots is found by two directed tests, and by none of 32 seeds of the simulation, which is why it is not a planted bug.
+
+## Release 0.3.0
+
+Its nodes ignore unknown fields, and would store an empty value for an add. The client checks the feature level for a clear error, and uses the method of encoded writes, which they do not serve.
+`not_atomic` is `FAILED_PRECONDITION` with a flag, because its clients retry every new code. Its gateways already refuse unknown fields.
+
+## The interface
+
+- `Add` is a pointer. With an integer, a difference of 0 would have been a put of an empty value.
+- `IfVersion` of 0 is no condition in Go. The gateways turn an explicit 0 into a version that no record has, as for a put.
+- "The last mutation of a key wins" would drop one of two adds, or drop a put for a condition that then fails. Such a batch is refused.
+- A gRPC batch with failed conditions succeeds. Its 10,000 versions would not fit in a status, of which common clients accept 8 KiB.
+- Salvage without a partition's state replays the log over files that may include it. That is harmless for puts, and made 14 of an add of 7. It now skips adds to stored records.
+
+## Conditions as bulk work
+
+A prototype that only passed `IfVersion` had a p99 of 122 ms. The size rule for bulk writes does not see reads, and later writes of a partition wait for them.
+These are users' put p99 in ms, and thousands of records/s, of `BenchmarkConditionalBackfill` on 4 CPUs of a busy Xeon guest. Without a backfill, p99 was 5.8 to 13.6 ms.
+
+| Change | 1 KB, batches of 1,000 | 1 KB, batches of 100 | 20 B, batches of 1,000 |
+| --- | --- | --- | --- |
+| Bulk from 128 KiB on | 6.1 at 35 | **12.8** at 90 | **570** at 26 |
+| Also from 32 reads on, each counting as 1 KiB | 7.7 at 15; 6.2 at 32 | 6.0 at 23; 7.1 at 24 | **162** at 5.9; **14.7** at 5.6; **11.8** at 6.3 |
+| A block stays decoded between the reads of an entry | | | 5.6 at 40; 6.3 at 23; 6.3 at 35 |
+
+Even at the lowest admission rate, 62% of a node's CPU went to decoding the whole key column of a block for each condition, about 40 µs for small records. A request's keys are adjacent, so they now share that.
+
+`Commit` shares no request with other callers. The leader's entries batch them well enough that a merging `Add` call was not needed.
