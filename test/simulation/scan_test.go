@@ -52,7 +52,7 @@ func (w *workload) beginScan(options client.ScanOptions) *scanRecorder {
 func (r *scanRecorder) addPage(page *client.Page) {
 	end := r.readClock()
 	recorded := checker.Page{Window: checker.Window{Start: r.findClock(page.RequestTime), End: end}, Interval: page.Interval}
-	for _, record := range r.takeLedgerRecords(page) {
+	for _, record := range omitHeldRecords(r.takeLedgerRecords(page)) {
 		recorded.Records = append(recorded.Records, checker.Record{Key: string(record.Key), ValueID: checker.HashValue(record.Value), Version: record.Version})
 	}
 	r.logger.Debug("page", "scan", r.scan.Name, "window", recorded.Window, "interval", page.Interval, "record_count", len(page.Records))

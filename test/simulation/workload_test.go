@@ -34,7 +34,8 @@ type workload struct {
 	ticks        []tick
 	seenVersions map[string]uint64
 
-	ledgers ledgers
+	ledgers  ledgers
+	heldTags [heldTagCount]heldTag
 }
 
 type tick struct {
@@ -105,6 +106,7 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 		w.startOperations(ctx, actors, c, w.config.MaxThinkTime)
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
+	w.startHolds(ctx, actors)
 	actors.Go(func() { w.runBulkLoad(ctx) })
 	actors.Go(func() { w.runCuts(ctx) })
 	actors.Go(func() { w.runLedgerSplits(ctx) })
@@ -298,6 +300,9 @@ func (w *workload) checkEveryKey(ctx context.Context) error {
 	}
 	if err := w.checkTransferCounters(ctx, c); err != nil {
 		return fmt.Errorf("read the counters of transfers: %w", err)
+	}
+	if err := w.checkLastHolds(ctx, c); err != nil {
+		return fmt.Errorf("check the last holds: %w", err)
 	}
 	if err := w.writeEveryKey(ctx, c, client.DefaultTimeout); err != nil {
 		return fmt.Errorf("write every key: %w", err)
