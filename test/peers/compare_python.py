@@ -21,6 +21,7 @@ import redis
 import telwick
 
 RUN_COUNT = 3
+IDLE_SECONDS = 5
 PAGE_RECORD_COUNT = 3000
 FIELDS = ["owner", "bytes:int64", "legal_hold:bool"]
 # The number of records, and the size of their values or None.
@@ -124,6 +125,9 @@ def compare_readers(options: argparse.Namespace) -> None:
             samples[name].append(tuple((clock() - start) / record_count for clock, start in zip(clocks, starts, strict=True)))
             if totals not in ((record_count, value_size), (record_count, None)):
                 raise SystemExit(f"{name}: read {totals}, expected {record_count} records with {value_size} bytes")
+    idle_start = read_tree_cpu_seconds(options.telwick_pid)
+    time.sleep(IDLE_SECONDS)
+    print(f"Idle, the nodes use {(read_tree_cpu_seconds(options.telwick_pid) - idle_start) / IDLE_SECONDS:.3f} cores")
     print(f"{record_count} records. Thousand records/s; server µs a record; median µs a record of the job, without a gateway")
     for name, runs in samples.items():
         durations, server_times, job_times = zip(*runs, strict=True)

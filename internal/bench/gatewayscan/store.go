@@ -141,16 +141,21 @@ func (s *store) Close() error {
 func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptions, handle func(context.Context, *kvclient.Page) error) error {
 	const maxPageRecords = 1 << 14
 	limiter := rate.NewLimiter(cmp.Or(rate.Limit(options.MaxRate), rate.Inf), maxPageRecords)
+	limiter.AllowN(time.Now(), maxPageRecords) // The burst would add to the rate of a short run.
 	workerCount, whole := cmp.Or(options.Workers, kvclient.DefaultWorkers), cmp.Or(options.Interval, new(position.All()))
+	handleAtRate := func(ctx context.Context, page *kvclient.Page) error {
+		if err := limiter.WaitN(ctx, min(len(page.Records), maxPageRecords)); err != nil {
+			return err
+		}
+		return handle(ctx, page)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	segmentCount := workerCount * segmentsPerWorker
 	for _, index := range rand.Perm(segmentCount) {
 		request := pageRequest{whole.Intersect(position.Segment(uint64(index), uint64(segmentCount))), options.PageRecords, options.PageBytes, nil}
 		group.Go(func() error {
-			return s.scanSegment(ctx, request, func(page *kvclient.Page) error {
-				return errors.Join(handle(ctx, page), limiter.WaitN(ctx, min(len(page.Records), maxPageRecords)))
-			})
+			return s.scanSegment(ctx, request, func(page *kvclient.Page) error { return handleAtRate(ctx, page) })
 		})
 	}
 	return group.Wait()
