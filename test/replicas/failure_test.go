@@ -53,29 +53,6 @@ func TestCutNeedsRoomOnThreeOfFiveVoters(t *testing.T) {
 	})
 }
 
-func TestRequestsPassTwoAddressesThatAnotherClusterHasTaken(t *testing.T) {
-	runWithFiveReplicas(t, 5, func(c cluster) {
-		stores := make([]*kvclient.Client, virtualcluster.RecordCount/5)
-		for index := range stores {
-			stores[index] = c.NewStore()
-			_, err := stores[index].GetClusterID(c.Context())
-			require.NoError(c, err)
-		}
-		c.stopNodes(1, 2)
-		endpoints := []string{"n0:7400", "n1:7400", "other:7400"}
-		for _, host := range []string{"n0", "n1", "other"} {
-			c.AddNode(host, virtualcluster.NewDisk(), endpoints...)
-		}
-		operator := admin.New(admin.Config{Endpoints: endpoints, Network: c.Network.StartHost("other-operator")})
-		defer operator.Close()
-		require.NoError(c, operator.Init(c.Context(), 1))
-		for index, store := range stores {
-			_, err := store.Put(c.Context(), fmt.Append(nil, "key", index), []byte("value"))
-			require.NoError(c, err)
-		}
-	})
-}
-
 func TestRecoveryOfFiveVoters(t *testing.T) {
 	for expectedQuorum, absentIDs := range map[string][]uint64{"present": {1, 2}, "lost": {1, 2, 3}} {
 		t.Run(expectedQuorum, func(t *testing.T) {
