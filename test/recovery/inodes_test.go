@@ -13,7 +13,6 @@ import (
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -59,8 +58,6 @@ func TestNodeWithoutFreeInodesAdmitsARestartedPeer(t *testing.T) {
 		require.NoError(t, getRecord(), "before the restart of node 2")
 		c.stopNodes(2)
 		c.startNodes(2)
-		knownissue.ExpectFailure(t, getRecord())
-		c.Nodes[0].Disk.HasNoInodes.Store(false)
-		c.WaitUntil("nodes 1 and 2 serve with free inodes", func() bool { return getRecord() == nil })
+		require.NoError(t, getRecord())
 	})
 }

@@ -111,7 +111,7 @@ func (s *Store) writeFile(name string, version uint32, message proto.Message) er
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	file, err := s.inodes.createFile(path + ".tmp")
 	if err != nil {
 		return err
 	}
@@ -122,5 +122,6 @@ func (s *Store) writeFile(name string, version uint32, message proto.Message) er
 	if err := fs.Rename(path+".tmp", path); err != nil {
 		return err
 	}
+	s.inodes.refill()
 	return durable.SyncDirectory(fs, s.config.Directory)
 }

@@ -45,12 +45,14 @@ type Store struct {
 	// state is replaced, never modified.
 	state atomic.Pointer[pb.MemberState]
 	// lock is held from reading state to storing its successor.
-	lock chanlock.Lock
+	lock   chanlock.Lock
+	inodes inodeReserve
 }
 
 // Open loads the identity file, and creates it at the first start.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, supportedLevel: config.Hooks.LimitFeatureLevel(uint32(feature.Newest)), lock: chanlock.New()}
+	s.inodes.fs, s.inodes.directory = config.FS, config.Directory
 	state := &pb.MemberState{}
 	err := s.ReadFile(identityFileName, state)
 	if errors.Is(err, fs.ErrNotExist) {
