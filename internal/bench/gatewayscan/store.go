@@ -25,7 +25,9 @@ import (
 
 const (
 	segmentsPerWorker = 16
-	retryDelay        = 50 * time.Millisecond
+	// pacedWorkerCount is the number of pages that the Go client reads at a time under a rate limit.
+	pacedWorkerCount = 2
+	retryDelay       = 50 * time.Millisecond
 )
 
 // pageRequest asks for the first page of interval. A limit of 0 leaves the choice to the server.
@@ -143,6 +145,9 @@ func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptio
 	limiter := rate.NewLimiter(cmp.Or(rate.Limit(options.MaxRate), rate.Inf), maxPageRecords)
 	limiter.AllowN(time.Now(), maxPageRecords) // The burst would add to the rate of a short run.
 	workerCount, whole := cmp.Or(options.Workers, kvclient.DefaultWorkers), cmp.Or(options.Interval, new(position.All()))
+	if options.MaxRate > 0 {
+		workerCount = cmp.Or(options.Workers, pacedWorkerCount)
+	}
 	handleAtRate := func(ctx context.Context, page *kvclient.Page) error {
 		if err := limiter.WaitN(ctx, min(len(page.Records), maxPageRecords)); err != nil {
 			return err
