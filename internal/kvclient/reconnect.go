@@ -73,7 +73,8 @@ func (c *Client) runReconnects(node unreachedNode) {
 	}
 }
 
-// isStillUnreachable opens the pooled connection to nodeID, unless that node has left or has a proxy.
+// isStillUnreachable opens the pooled connection to nodeID, unless that node has left or has a proxy. If another node
+// has its address, as after the replacement of a disk, it connects to that one, which is about to take over the replicas.
 func (c *Client) isStillUnreachable(nodeID uint64) bool {
 	record := c.table.GetNode(nodeID)
 	if record == nil || !record.IsActive() || c.paths.getPath(nodeID).proxyAddress != "" {
@@ -82,6 +83,12 @@ func (c *Client) isStillUnreachable(nodeID uint64) bool {
 	ctx, cancel := context.WithTimeout(c.lifetime, wire.DialTimeout)
 	defer cancel()
 	err := c.calls.Probe(ctx, wire.Target{Address: record.Address, NodeID: nodeID}, false)
+	if successorID, _ := wire.ParseUnexpectedNodeID(err); successorID != 0 {
+		successor := wire.Target{Address: record.Address, NodeID: successorID}
+		if err = c.calls.Probe(ctx, successor, false); err == nil && c.table.GetNode(successorID) == nil {
+			_ = c.fetchDirectory(c.calls, []wire.Target{successor}, nil) // Otherwise the first redirect to it starts a lookup.
+		}
+	}
 	return pb.HasCode(err, pb.Code_CODE_UNAVAILABLE) || pb.HasCode(err, pb.Code_CODE_OVERLOADED)
 }
 

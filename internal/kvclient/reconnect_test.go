@@ -75,6 +75,28 @@ func TestClientConnectsToAReturningNodeBeforeItsFirstWrite(t *testing.T) {
 	})
 }
 
+func TestClientConnectsOnceToTheNodeThatHasReplacedADeadOne(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, countDials := crashLeader(t, m)
+		successor := wire.NewServer(wire.ServerConfig{Identity: func() *pb.Identity { return &pb.Identity{ClusterId: mockClusterID, NodeId: 4} }})
+		defer successor.Close()
+		var lookupCount atomic.Int64
+		wire.MethodDirectory.Handle(successor, func(context.Context, *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
+			lookupCount.Add(1)
+			return m.cloneDirectory(), nil
+		})
+		listener, err := m.network.StartHost("db1").Listen(getAddress(1))
+		require.NoError(t, err)
+		go func() { _ = successor.Serve(listener) }()
+		m.putKeysFor(t, c, 2*time.Second)
+		require.Positive(t, m.network.CountConnections("db1"))
+		require.Positive(t, lookupCount.Load())
+		dialCount := countDials(1)
+		m.putKeysFor(t, c, 30*time.Second)
+		require.LessOrEqual(t, countDials(1)-dialCount, int64(8), "only polls of the directory dial")
+	})
+}
+
 func TestIdleClientStopsDialingADeadNode(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		c, countDials := crashLeader(t, m)
