@@ -55,3 +55,15 @@ These are users' put p99 in ms, and thousands of records/s, of `BenchmarkConditi
 Even at the lowest admission rate, 62% of a node's CPU went to decoding the whole key column of a block for each condition, about 40 µs for small records. A request's keys are adjacent, so they now share that.
 
 `Commit` shares no request with other callers. The leader's entries batch them well enough that a merging `Add` call was not needed.
+On an idle 32-core EPYC guest, its adds were as fast as merged puts of distinct keys: 24 to 26 thousand a second against 22 to 24. So were those through gateways, on 4 CPUs.
+
+## Cost for plain puts
+
+`5a32ddf0` without and with only this work, alternately, on that guest. Every difference lies within the spread of the runs.
+
+| | Without | With |
+| --- | --- | --- |
+| Puts/s of one caller | 854; 1,271; 1,135 | 1,011; 987; 1,064 |
+| Thousand puts/s of 64 callers | 19.9; 22.9; 23.0 | 24.0; 21.7; 23.8 |
+| Server µs for a write at 1,500/s | 279; 274; 258 | 285; 290; 259 |
+| Allocations for it | 82.6; 81.3; 81.9 | 81.2; 80.9; 81.3 |

@@ -2,6 +2,8 @@
 // real server processes:
 //
 //	go test ./test/benchmarks -bench Interfaces -benchtime 500ms
+//	go test ./test/benchmarks -bench AtomicBatches -benchtime 500ms
+//	go test ./test/benchmarks -bench ConditionalBackfill -benchtime 1x
 //	go test ./test/benchmarks -bench ScanMemory -benchtime 1x -node-processors 32
 //	go test ./test/benchmarks -bench MemoryUnderOverload -benchtime 1x -node-memory 256MiB
 //	taskset -c 1-7 go test ./test/benchmarks -bench WriteOverload -benchtime 1x -server-cpus 0

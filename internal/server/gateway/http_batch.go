@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -55,18 +54,18 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 		response.WriteHeader(http.StatusPreconditionFailed)
 		err = answeredError{err}
 	}
-	writeLeasedBody(response, getHTTPConn(request), jsonContentType, body, lease)
+	if estimateMutationMemory(batch.mutations) <= maxUnleasedSize {
+		writeBody(response, jsonContentType, body)
+	} else {
+		writeLeasedBody(response, getHTTPConn(request), jsonContentType, body, lease)
+	}
 	return err
 }
 
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
 // and stops at the limits on their number and size.
 func decodeBatch(body io.Reader) (batch batchRequest, err error) {
-	reader := bufio.NewReaderSize(body, batchReadSize)
-	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
-		_, _ = reader.Discard(len(prefix))
-	}
-	text := &mutationTextReader{source: reader}
+	text := &mutationTextReader{source: skipByteOrderMark(body)}
 	decoder := jsontext.NewDecoder(text, batchOptions)
 	_, err = expectToken(decoder, jsontext.BeginObject)
 	for hasMutations := false; err == nil && (!hasMutations || decoder.PeekKind() != '}'); {
