@@ -44,7 +44,7 @@ func selectUnheld(operations []*operation, heldOrdinals []uint32) (unheld []*ope
 }
 
 // removalBatchCount bounds the holds that RemoveCase has in memory.
-const removalBatchCount = 1 << 16
+const removalBatchCount = 1 << 18
 
 // AddHolds returns once every partition enforces holds, which it reorders. It is not atomic, and can be repeated after an error.
 func (c *Client) AddHolds(ctx context.Context, holds []hold.Hold) error {

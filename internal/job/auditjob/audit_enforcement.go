@@ -51,7 +51,7 @@ func (a *auditor) checkEnforcement(ctx context.Context, report *AuditReport) err
 		enforced := hold.NewTable(slices.Concat(page.Inherited, page.Holds))
 		hasSeenHold = hasSeenHold || enforced != nil
 		for _, listed := range slices.Concat(open, a.holds.NewKeyCursor(page.Interval).remaining) {
-			listed.isUnenforced = listed.isUnenforced || !enforced.Includes([]byte(listed.GetKey()), listed.isPrefix())
+			listed.isUnenforced = listed.isUnenforced || !enforced.Covers([]byte(listed.GetKey()), listed.isPrefix())
 		}
 	}
 	for _, listed := range a.holds.InFileOrder {

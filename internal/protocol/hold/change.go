@@ -72,7 +72,7 @@ func (t *Table) merge(changes []Hold, resolve resolveFunc) *Table {
 	if len(rest) == 0 {
 		return NewTable(mergeHolds(nil, changes, resolve))
 	}
-	chunks := make([]*chunk, 0, len(rest)+len(changes))
+	next := &Table{chunks: make([]*chunk, 0, len(rest)+len(changes)), count: t.count, memorySize: t.memorySize}
 	for len(changes) > 0 {
 		// The last chunk takes the holds that follow every chunk.
 		index, _ := slices.BinarySearchFunc(rest[:len(rest)-1], changes[0], func(c *chunk, h Hold) int { return Compare(c.getLast(), h) })
@@ -80,10 +80,16 @@ func (t *Table) merge(changes []Hold, resolve resolveFunc) *Table {
 		if index < len(rest)-1 {
 			count, _ = slices.BinarySearchFunc(changes, target.getLast(), func(h, last Hold) int { return 2*Compare(h, last) - 1 })
 		}
-		chunks = append(append(chunks, rest[:index]...), target.replaceHolds(mergeHolds(target.listHolds(), changes[:count], resolve))...)
+		replacements := target.replaceHolds(mergeHolds(target.listHolds(), changes[:count], resolve))
+		next.chunks = append(append(next.chunks, rest[:index]...), replacements...)
+		next.countChunks(-1, target)
+		next.countChunks(1, replacements...)
 		rest, changes = rest[index+1:], changes[count:]
 	}
-	return newTable(append(chunks, rest...))
+	if next.chunks = append(next.chunks, rest...); next.count == 0 {
+		return nil
+	}
+	return next
 }
 
 func mergeHolds(stored, changes []Hold, resolve resolveFunc) []Hold {

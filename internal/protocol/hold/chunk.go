@@ -16,8 +16,6 @@ const targetChunkSize = 4 << 10
 
 // chunk is an immutable, non-empty sequence of sorted holds.
 type chunk struct {
-	// filter is a Bloom filter of the hashes, so that most searches for another key read one cache line of the chunk.
-	filter  [8]uint64
 	data    []byte
 	offsets []uint16
 	// lastHash is that of the last hold, and digest is Summary.Digest of all.
@@ -32,8 +30,6 @@ func newChunk(data []byte, holdCount int) *chunk {
 		e := encodedHold(data[offset:])
 		c.offsets, c.lastHash = append(c.offsets, uint16(offset)), position.HashKey(e.getKey())
 		c.digest, c.hasPrefix = c.digest+e.computeDigest(), c.hasPrefix || e.isPrefix()
-		index, bits := locateInFilter(c.lastHash)
-		c.filter[index] |= bits
 	}
 	return c
 }
@@ -74,16 +70,6 @@ func (c *chunk) replaceHolds(holds []Hold) []*chunk {
 	return buildChunks(holds)
 }
 
-// locateInFilter uses the low bits of hash, because the holds of a chunk share the high ones.
-func locateInFilter(hash uint64) (index, bits uint64) {
-	return hash % 8, 1<<(hash>>3%64) | 1<<(hash>>9%64)
-}
-
-func (c *chunk) mayHaveHash(hash uint64) bool {
-	index, bits := locateInFilter(hash)
-	return c.filter[index]&bits == bits
-}
-
 func (c *chunk) getEncoded(index int) encodedHold { return c.data[c.offsets[index]:] }
 
 func (c *chunk) getFirst() Hold { return c.getEncoded(0).decode("") }
@@ -99,14 +85,10 @@ func (c *chunk) listHolds() []Hold {
 	return holds
 }
 
-// getMemorySize includes the two words that a table has for the chunk.
+// getMemorySize includes the chunk's pointer in a table, and its share of a Filter.
 func (c *chunk) getMemorySize() int {
-	return int(unsafe.Sizeof(*c)) + len(c.data) + 2*len(c.offsets) + 16
+	const offsetSize, filterSizePerHold, pointerSize = 2, 3, 8
+	return int(unsafe.Sizeof(*c)) + len(c.data) + (offsetSize+filterSizePerHold)*len(c.offsets) + pointerSize
 }
 
 func (e encodedHold) computeDigest() uint64 { return xxh3.Hash(e[:e.getSize()]) }
-
-// comparePosition compares the position at which the hold starts with (hash, key).
-func (e encodedHold) comparePosition(hash uint64, key []byte) int {
-	return comparePositions(position.HashKey(e.getKey()), e.getKey(), hash, key)
-}

@@ -99,17 +99,10 @@ func (h Hold) String() string { return fmt.Sprintf("%s %q of case %q", h.GetKind
 
 // Compare orders holds by the position of Key, then prefixes before keys, then by case. It ignores SourceID.
 func Compare(a, b Hold) int {
-	if order := comparePositions(position.HashKey(a.Key), a.Key, position.HashKey(b.Key), b.Key); order != 0 {
-		return order
-	}
-	return cmp.Or(cmp.Compare(b.getFlags()&prefixFlag, a.getFlags()&prefixFlag), strings.Compare(a.Case, b.Case))
-}
-
-func comparePositions(hashA uint64, keyA []byte, hashB uint64, keyB []byte) int {
-	if hashA != hashB {
+	if hashA, hashB := position.HashKey(a.Key), position.HashKey(b.Key); hashA != hashB {
 		return cmp.Compare(hashA, hashB)
 	}
-	return bytes.Compare(keyA, keyB)
+	return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(b.getFlags()&prefixFlag, a.getFlags()&prefixFlag), strings.Compare(a.Case, b.Case))
 }
 
 // Sort orders holds by Compare, in place, and returns the distinct ones.

@@ -66,8 +66,5 @@ func (t *Table) ReadPage(interval position.Interval, caseID string) (encoded []b
 
 // CountFrom returns the number of holds that do not start before p. Its time is that of the other holds.
 func (t *Table) CountFrom(p position.Position) uint64 {
-	if t == nil {
-		return 0
-	}
-	return t.count - t.Summarize(position.Interval{End: p}).Count
+	return t.getCount() - t.Summarize(position.Interval{End: p}).Count
 }

@@ -13,11 +13,8 @@ import (
 // Table is an immutable set of holds in the order of Compare. A change shares the unchanged chunks with
 // its original, so snapshots, pins and readers copy nothing. The nil table is empty.
 type Table struct {
-	chunks []*chunk
-	// lastHashes has the lastHash of each chunk, so that a search reads consecutive memory.
-	lastHashes []uint64
-	count      uint64
-	memorySize int
+	chunks            []*chunk
+	count, memorySize int
 }
 
 // NewTable returns the table of holds, which are valid, sorted and distinct.
@@ -27,11 +24,23 @@ func newTable(chunks []*chunk) *Table {
 	if len(chunks) == 0 {
 		return nil
 	}
-	t := &Table{chunks: chunks, lastHashes: make([]uint64, len(chunks))}
-	for i, c := range chunks {
-		t.lastHashes[i], t.count, t.memorySize = c.lastHash, t.count+uint64(len(c.offsets)), t.memorySize+c.getMemorySize()
-	}
+	t := &Table{chunks: chunks}
+	t.countChunks(1, chunks...)
 	return t
+}
+
+// countChunks adds chunks to the totals, or with a sign of -1 subtracts them.
+func (t *Table) countChunks(sign int, chunks ...*chunk) {
+	for _, c := range chunks {
+		t.count, t.memorySize = t.count+sign*len(c.offsets), t.memorySize+sign*c.getMemorySize()
+	}
+}
+
+func (t *Table) getCount() uint64 {
+	if t == nil {
+		return 0
+	}
+	return uint64(t.count)
 }
 
 // ParseTable returns the table that has encodedChunks, in any order. It keeps references to them.
@@ -97,19 +106,26 @@ func (t *Table) GetMemorySize() int {
 // cursor is the index of a hold, or that of the first hold after the last chunk.
 type cursor struct{ chunkIndex, holdIndex int }
 
-// search returns the first hold for which isReached is true. It must be false for the earlier holds only.
-func (t *Table) search(isReached func(encodedHold) bool) cursor {
+// search returns the first hold that starts after hash, or at hash with a Key for which isReached is true. That must be false for the lower keys only.
+func (t *Table) search(hash uint64, isReached func(key []byte) bool) cursor {
+	isHoldReached := func(e encodedHold) bool {
+		holdHash := position.HashKey(e.getKey())
+		return holdHash > hash || (holdHash == hash && isReached(e.getKey()))
+	}
 	chunks := t.listChunks()
-	index := sort.Search(len(chunks), func(i int) bool { return isReached(chunks[i].getEncoded(len(chunks[i].offsets) - 1)) })
+	index := sort.Search(len(chunks), func(i int) bool {
+		c := chunks[i]
+		return c.lastHash > hash || (c.lastHash == hash && isHoldReached(c.getEncoded(len(c.offsets)-1)))
+	})
 	if index == len(chunks) {
 		return cursor{chunkIndex: index}
 	}
-	return cursor{index, sort.Search(len(chunks[index].offsets), func(i int) bool { return isReached(chunks[index].getEncoded(i)) })}
+	return cursor{index, sort.Search(len(chunks[index].offsets), func(i int) bool { return isHoldReached(chunks[index].getEncoded(i)) })}
 }
 
 // seek returns the first hold that does not start before p.
 func (t *Table) seek(p position.Position) cursor {
-	return t.search(func(e encodedHold) bool { return p.CompareKey(position.HashKey(e.getKey()), e.getKey()) <= 0 })
+	return t.search(p.Hash(), func(key []byte) bool { return p.CompareKey(p.Hash(), key) <= 0 })
 }
 
 // iterate yields the holds in [first, limit).
@@ -136,23 +152,9 @@ func (t *Table) countCases(key []byte) (count int) {
 	return count
 }
 
-// Covers reports whether a hold covers key, whose hash is hash.
-func (t *Table) Covers(hash uint64, key []byte) bool { return t.includes(hash, key, false) }
-
-// Includes reports whether one hold covers key or, with isPrefix, every key under it.
-func (t *Table) Includes(key []byte, isPrefix bool) bool {
-	return t.includes(position.HashKey(key), key, isPrefix)
-}
-
-func (t *Table) includes(hash uint64, key []byte, isPrefix bool) bool {
-	if t == nil {
-		return false
-	}
-	// If any chunk has the hash, the first that reaches it does.
-	if index, _ := slices.BinarySearch(t.lastHashes, hash); index == len(t.chunks) || !t.chunks[index].mayHaveHash(hash) {
-		return false
-	}
-	for prefix := range t.iteratePrefixes(hash, key) {
+// Covers reports whether one hold covers key or, with isPrefix, every key under it.
+func (t *Table) Covers(key []byte, isPrefix bool) bool {
+	for prefix := range t.iteratePrefixes(position.HashKey(key), key) {
 		if len(prefix) == len(key) && !isPrefix {
 			return true
 		}
@@ -171,7 +173,7 @@ func (t *Table) includes(hash uint64, key []byte, isPrefix bool) bool {
 func (t *Table) iteratePrefixes(hash uint64, key []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for len(key) > 0 {
-			at := t.search(func(e encodedHold) bool { return e.comparePosition(hash, key) > 0 })
+			at := t.search(hash, func(other []byte) bool { return bytes.Compare(other, key) > 0 })
 			if at == (cursor{}) {
 				return
 			}

@@ -69,16 +69,19 @@ func TestTableEqualsItsModel(t *testing.T) {
 	var table *Table
 	model, storedChunks := map[string]Hold{}, map[string]bool{}
 	var expected []Hold
+	var filter Filter
 	for range 60 {
 		changes, isRemoval, previous := newRandomHolds(random, 1+random.IntN(250)), random.IntN(4) == 0, table
 		if isRemoval {
 			first := random.IntN(len(expected) + 1)
 			changes = Sort(append(changes, expected[first:min(first+150, len(expected))]...))
 			table = table.Remove(changes)
+			filter.Update(table, nil)
 		} else {
 			var err error
 			table, err = table.Add(changes)
 			require.NoError(t, err)
+			filter.Update(table, changes)
 		}
 		applyToModel(model, changes, isRemoval)
 		expected = Sort(slices.Collect(maps.Values(model)))
@@ -92,19 +95,21 @@ func TestTableEqualsItsModel(t *testing.T) {
 		loaded, err := ParseTable(encodedChunks)
 		require.NoError(t, err)
 		require.Equal(t, expected, listAll(t, loaded, position.All()))
+		require.Equal(t, loaded.GetMemorySize(), table.GetMemorySize())
 
-		checkQueries(t, random, table, expected)
+		checkQueries(t, random, table, &filter, expected)
 	}
 	require.Greater(t, len(table.chunks), 10)
 }
 
-func checkQueries(t *testing.T, random *rand.Rand, table *Table, holds []Hold) {
+func checkQueries(t *testing.T, random *rand.Rand, table *Table, filter *Filter, holds []Hold) {
 	for range 100 {
 		key := newRandomKey(random)
 		expected := slices.ContainsFunc(holds, func(h Hold) bool { return bytes.Equal(key, h.Key) || (h.IsPrefix && bytes.HasPrefix(key, h.Key)) })
-		require.Equal(t, expected, table.Covers(position.HashKey(key), key), "key %q", key)
+		require.Equal(t, expected, table.Covers(key, false), "key %q", key)
+		require.True(t, !expected || filter.MayCover(key), "key %q", key)
 		expected = slices.ContainsFunc(holds, func(h Hold) bool { return h.IsPrefix && bytes.HasPrefix(key, h.Key) })
-		require.Equal(t, expected, table.Includes(key, true), "prefix %q", key)
+		require.Equal(t, expected, table.Covers(key, true), "prefix %q", key)
 	}
 	for range 5 {
 		start, end := position.OfKey(newRandomKey(random)), position.OfKey(newRandomKey(random))
@@ -164,11 +169,26 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func BenchmarkCoversAnotherKey(b *testing.B) {
-	table := NewTable(newKeyHolds(1_000_000))
-	key := []byte("{other}/photo")
-	for b.Loop() {
-		table.Covers(rand.Uint64(), key)
+func TestFilterPassesFewOtherKeysAsItsTableGrowsAndShrinks(t *testing.T) {
+	holds := newKeyHolds(20_000)
+	var table *Table
+	var filter Filter
+	countPassed := func(keys []Hold, suffix string) (count int) {
+		for _, h := range keys {
+			if filter.MayCover(append(slices.Clone(h.Key), suffix...)) {
+				count++
+			}
+		}
+		return count
 	}
-	b.ReportMetric(float64(table.GetMemorySize())/1e6, "B/hold")
+	for added := range slices.Chunk(holds, 2000) {
+		table, _ = table.Add(added)
+		filter.Update(table, added)
+		require.Less(t, countPassed(holds, "other"), len(holds)/40)
+	}
+	require.Equal(t, len(holds), countPassed(holds, ""))
+	table = table.Remove(holds[1000:])
+	filter.Update(table, nil)
+	require.Equal(t, 1000, countPassed(holds[:1000], ""))
+	require.Less(t, countPassed(holds[1000:], ""), len(holds)/40)
 }

@@ -21,8 +21,27 @@ const holdChunkNamePrefix = "holds/"
 // holdState has the holds that overlap a partition. Invariant: a key that exists keeps its version while one covers it.
 type holdState struct {
 	current atomic.Pointer[hold.Table]
+	filter  hold.Filter
 	// stored is the table of the last Store.
 	stored *hold.Table
+}
+
+// set takes a table that may only differ from the current one by removals and by added.
+func (h *holdState) set(table *hold.Table, added []hold.Hold) {
+	h.current.Store(table)
+	h.filter.Update(table, added)
+}
+
+// divide leaves h with the holds that overlap interval, and gives right those that overlap rightInterval.
+func (h *holdState) divide(interval position.Interval, right *holdState, rightInterval position.Interval) {
+	whole := h.current.Load()
+	right.filter = h.filter.Clone()
+	right.set(whole.Clip(rightInterval), nil)
+	h.set(whole.Clip(interval), nil)
+}
+
+func (h *holdState) covers(key []byte) bool {
+	return h.filter.MayCover(key) && h.current.Load().Covers(key, false)
 }
 
 func (h *holdState) encodeChanges(setMetadata func(name string, value []byte), deleteMetadata func(name string)) {
@@ -60,24 +79,22 @@ func (s *State) applyHoldChange(change *pb.HoldChange) (rejection *pb.Error) {
 	switch {
 	case err != nil:
 	case change.IsRemoval:
-		next = next.Remove(holds)
+		next, holds = next.Remove(holds), nil
 	default:
 		next, err = next.Add(holds)
 	}
 	if err != nil {
 		return pb.ToError(err)
 	}
-	s.holds.current.Store(next)
+	s.holds.set(next, holds)
 	s.applied.NextVersion++
 	return nil
 }
 
 // involvesHolds reports whether request changes the holds, or has a key for which checkHolds reads the store.
 func (s *State) involvesHolds(request *pb.WriteRequest) bool {
-	holds := s.GetHolds()
-	return request.HoldChange != nil || (holds != nil && slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
-		return holds.Covers(position.HashKey(mutation.Key), mutation.Key)
-	}))
+	return request.HoldChange != nil ||
+		(s.GetHolds() != nil && slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return s.holds.covers(mutation.Key) }))
 }
 
 // checkHolds rejects a request that would overwrite or delete a held key, and lists those mutations, so that the client can send the others again.
@@ -90,13 +107,13 @@ func (s *State) checkHolds(batch *storage.Batch, request *pb.WriteRequest) (reje
 	var heldOrdinals []uint32
 	// createdVersions has the covered keys that earlier mutations of request create.
 	var createdVersions map[string]uint64
-	checkMutation := func(hash uint64, mutation *pb.Mutation) (err error) {
-		if mutation.CheckOnly || !holds.Covers(hash, mutation.Key) {
+	checkMutation := func(mutation *pb.Mutation) (err error) {
+		if mutation.CheckOnly || !s.holds.covers(mutation.Key) {
 			return nil
 		}
 		version := createdVersions[string(mutation.Key)]
 		if version == 0 {
-			version, err = batch.GetVersion(s.span.Keyspace, hash, mutation.Key)
+			version, err = batch.GetVersion(s.span.Keyspace, position.HashKey(mutation.Key), mutation.Key)
 		}
 		switch {
 		case !isConditionSatisfied(mutation, version):
@@ -111,7 +128,7 @@ func (s *State) checkHolds(batch *storage.Batch, request *pb.WriteRequest) (reje
 		return err
 	}
 	for i := 0; i < len(request.Mutations) && err == nil; i++ {
-		err = checkMutation(position.HashKey(request.Mutations[i].Key), request.Mutations[i])
+		err = checkMutation(request.Mutations[i])
 	}
 	if run := request.Run; run != nil && !run.IfAbsent && holds.MayOverlap(run.Interval()) {
 		err = visitRunKeys(run, checkMutation)
@@ -126,13 +143,13 @@ func (s *State) checkHolds(batch *storage.Batch, request *pb.WriteRequest) (reje
 }
 
 // visitRunKeys passes each record of run as a put without its value.
-func visitRunKeys(run *pb.Run, visit func(hash uint64, put *pb.Mutation) error) error {
+func visitRunKeys(run *pb.Run, visit func(put *pb.Mutation) error) error {
 	var decoder block.Decoder
 	var put pb.Mutation
 	return decoder.VisitBlocks(run.Blocks, func(_ []byte, rows []block.Row) error {
 		for i := range rows {
 			put.Key = rows[i].Key
-			if err := visit(rows[i].Hash, &put); err != nil {
+			if err := visit(&put); err != nil {
 				return err
 			}
 			put.Ordinal++

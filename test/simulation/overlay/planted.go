@@ -13,7 +13,7 @@ const (
 	groupCutPath        = "internal/replication/group/cut.go"
 
 	mutationsPath         = "internal/replication/statemachine/mutations.go"
-	statePath             = "internal/replication/statemachine/state.go"
+	holdsPath             = "internal/replication/statemachine/holds.go"
 	snapshotResumePath    = "internal/storage/snapshot_resume.go"
 	snapshotIncrementPath = "internal/storage/snapshot_increment.go"
 )
@@ -54,10 +54,10 @@ var plantedBugs = map[string][]edit{
 	"atomic-writes-before-all-verdicts": {{mutationsPath, `!request\.IsAtomic && !v\.hasFailed`, "!v.hasFailed", 1}},
 	"atomic-across-a-bound":             {{mutationsPath, `len\(request\.Mutations\) < 2`, "true", 1}},
 	"atomic-retry-applies-again":        {{"internal/replication/statemachine/write.go", `record\.id\); isApplied`, "$0 && !request.IsAtomic", 1}},
-	"hold-lost-in-right-side":           {{statePath, `\trightState\.holds\.current\.Store.*`, "", 1}},
+	"hold-lost-in-right-side":           {{holdsPath, `\tright\.set\(.*`, "", 1}},
 	"hold-lost-in-snapshot":             {{"internal/replication/snapshot/header.go", `state\.HoldChunks = nil`, "$0; chunks = nil", 1}},
 	"hold-lost-in-restart":              {{"internal/replication/statemachine/metadata.go", `listHoldChunks\(metadata\)`, "nil", 1}},
-	"hold-ignored-by-run":               {{"internal/replication/statemachine/holds.go", `!run\.IfAbsent && `, "false && ", 1}},
+	"hold-ignored-by-run":               {{holdsPath, `!run\.IfAbsent && `, "false && ", 1}},
 	"version-jump-omitted":              {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
 	"version-jump-repeats":              {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
 	"fork-with-equal-terms":             {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
