@@ -84,6 +84,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		describeReplicaCount(status), describeSystemPartition(status.SystemPartition))
 	rows = append(rows, describeMaintenance(status)...)
 	rows = append(rows, describeWriteAccess(status)...)
+	rows = append(rows, describeHolds(status)...)
 	rows = append(rows, describeCuts(status)...)
 	rows = append(rows, describeDividedTags(status.DividedTags)...)
 	if len(status.UnavailablePartitionIDs) > 0 {

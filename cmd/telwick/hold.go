@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/job/textfile"
@@ -191,4 +192,12 @@ func printHoldsAsJSON(output io.Writer, holds iter.Seq2[hold.Hold, error]) error
 	}
 	_, _ = buffered.WriteString(end)
 	return buffered.Flush()
+}
+
+// describeHolds returns the rows of `cluster status`.
+func describeHolds(status *admin.Status) []string {
+	if status.HoldCount == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Legal holds: %d. `telwick hold list` lists them.", status.HoldCount)}
 }

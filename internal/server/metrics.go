@@ -84,12 +84,13 @@ func (i *instance) collectReplicaMetrics(metrics chan<- prometheus.Metric) {
 	if running := i.node.Load(); running != nil {
 		replicas, alarms = running.ListReplicas(), running.ListAlarms()
 	}
-	var leaderCount, recoveringCount, leaderlessCount, moveCount, underReplicatedCount, readOnlyCount, lockedCount, size uint64
+	var leaderCount, recoveringCount, leaderlessCount, moveCount, underReplicatedCount, readOnlyCount, lockedCount, holdCount, size uint64
 	for _, replica := range replicas {
 		size += replica.Size
 		switch {
 		case replica.IsLeader:
 			leaderCount++
+			holdCount += replica.HoldCount
 			if isUnderReplicated(replica, i.member.GetReplicaCount()) {
 				underReplicatedCount++
 			}
@@ -119,6 +120,7 @@ func (i *instance) collectReplicaMetrics(metrics chan<- prometheus.Metric) {
 		underReplicatedCount)
 	sendGauge("telwick_partitions_read_only", "Partitions that this node leads, and that refuse all writes.", readOnlyCount)
 	sendGauge("telwick_partitions_locked", "Partitions that this node leads, and in which a copy holds a lock.", lockedCount)
+	sendGauge("telwick_holds", "Legal holds of the partitions that this node leads.", holdCount)
 	sendGauge("telwick_replica_bytes", "Estimated key and value bytes of the replicas on this node.", size)
 	sendGauge("telwick_moves_in_progress", "Moves of the partitions that this node leads.", moveCount)
 	sendGauge("telwick_alarms", "Alarms that `telwick cluster status` shows for this node.", uint64(len(alarms)))

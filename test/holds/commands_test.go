@@ -61,6 +61,7 @@ func TestHoldCommands(t *testing.T) {
 	c.Run(t, 0, "hold", "add", "--case", "binary", "--key", "\xff", "--key", "\xfe")
 	expected := []string{`{"case":"A 1","key":"invoice"}`, `{"case":"A 1","prefix":"{u}/photo/"}`, `{"case":"binary","key_base64":"/g=="}`, `{"case":"binary","key_base64":"/w=="}`}
 	require.Equal(t, expected, c.listHolds(t))
+	require.Contains(t, c.Run(t, 0, "cluster", "status").Stdout, "Legal holds: 4.")
 	for _, arguments := range []string{"put invoice unpaid", "delete invoice", "delete --prefix {u}/"} {
 		require.Contains(t, c.Run(t, 1, strings.Fields(arguments)...).Stderr, "held")
 	}

@@ -207,6 +207,7 @@ func TestHoldsOutlastASplitOfTheirTagAMoveAndARestart(t *testing.T) {
 		c.requireEqualReplicas()
 		require.NoError(c, c.Admin.TransferLeader(c.Context(), partition.ID, newNodeID))
 		require.Len(c, c.listHolds(kvclient.HoldQuery{}), 1002)
+		require.EqualValues(c, 1002, c.GetStatusAfter(5*time.Second).HoldCount)
 
 		require.Equal(c, 1000, c.removeCase("keys"))
 		for _, caseID := range []string{"before", "after"} {

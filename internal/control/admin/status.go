@@ -30,6 +30,8 @@ type Status struct {
 	IsReadOnly             bool    `json:"read_only"`
 	LockedBy               *string `json:"locked_by"`
 	ReadOnlyPartitionCount int     `json:"-"`
+	// HoldCount counts the legal holds of the partitions that have answered.
+	HoldCount uint64 `json:"hold_count"`
 	// LockedPartitionCounts holds, by job name, the partitions whose leader reports a lock of that job.
 	LockedPartitionCounts map[string]int `json:"-"`
 	// Maintenance is nil unless a zone is in maintenance.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -34,7 +35,7 @@ func (s *Store) LoadMetadata() (map[uint64]map[string][]byte, error) {
 		}
 		return valuesByHash[hash]
 	}
-	err := s.visitMetadata(pebble.IterOptions{}, func(partitionID uint64, name, value []byte) {
+	err := s.visitMetadata(func(partitionID uint64, name, value []byte) {
 		if metadata[partitionID] == nil {
 			metadata[partitionID] = map[string][]byte{}
 		}
@@ -45,12 +46,29 @@ func (s *Store) LoadMetadata() (map[uint64]map[string][]byte, error) {
 
 // ReadDurableMetadata returns, by partition ID, the value of name that a crash would keep.
 func (s *Store) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixMetadata}, UpperBound: []byte{prefixMetadata + 1}, OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return nil, err
+	}
 	values := map[uint64][]byte{}
-	err := s.visitMetadata(pebble.IterOptions{OnlyReadGuaranteedDurable: true}, func(partitionID uint64, storedName, value []byte) {
-		if string(storedName) == name {
+	// It skips the other names, whose values can be large.
+	for isValid := iterator.First(); isValid && err == nil; {
+		if len(iterator.Key()) < metadataNameOffset {
+			err = fmt.Errorf("%w: metadata key of %d bytes", storeerr.ErrCorrupt, len(iterator.Key()))
+			break
+		}
+		partitionID := binary.BigEndian.Uint64(iterator.Key()[1:])
+		if key := encodeMetadataKey(partitionID, name); iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
+			var value []byte
+			value, err = iterator.ValueAndErr()
 			values[partitionID] = bytes.Clone(value)
 		}
-	})
+		isValid = iterator.Error() == nil && partitionID < math.MaxUint64 && iterator.SeekGE(encodeMetadataKey(partitionID+1, ""))
+	}
+	err = storeerr.Classify(errors.Join(err, iterator.Close()))
 	s.updateTableList()
 	// After a failure, Pebble reports flushes that never reached the disk.
 	return values, errors.Join(err, s.Err())
@@ -64,8 +82,8 @@ func (s *Store) CompactMetadata() error {
 	return s.compactRange([]byte{prefixMetadata}, []byte{prefixMetadata + 1})
 }
 
-func (s *Store) visitMetadata(options pebble.IterOptions, visit func(partitionID uint64, name, value []byte)) error {
-	return s.visitPrefix(prefixMetadata, options, func(key, value []byte) error {
+func (s *Store) visitMetadata(visit func(partitionID uint64, name, value []byte)) error {
+	return s.visitPrefix(prefixMetadata, func(key, value []byte) error {
 		if len(key) < metadataNameOffset {
 			return fmt.Errorf("%w: metadata key of %d bytes", storeerr.ErrCorrupt, len(key))
 		}
@@ -76,7 +94,7 @@ func (s *Store) visitMetadata(options pebble.IterOptions, visit func(partitionID
 
 // VisitSegments calls visit for each entry of the segment table, in key order.
 func (s *Store) VisitSegments(visit func(key, value []byte) error) error {
-	return s.visitPrefix(prefixSegment, pebble.IterOptions{}, func(key, value []byte) error { return visit(key[1:], value) })
+	return s.visitPrefix(prefixSegment, func(key, value []byte) error { return visit(key[1:], value) })
 }
 
 // ListStagedGenerations returns the generations into which a snapshot is being received.
@@ -87,7 +105,7 @@ func (s *Store) ListStagedGenerations() (generations []Generation, err error) {
 
 // VisitStaged calls visit for each of ListStagedGenerations.
 func (s *Store) VisitStaged(visit func(generation Generation, value []byte)) error {
-	return s.visitPrefix(prefixStagedGeneration, pebble.IterOptions{}, func(key, value []byte) error {
+	return s.visitPrefix(prefixStagedGeneration, func(key, value []byte) error {
 		if len(key) != len(encodeStagedKey(0)) {
 			return fmt.Errorf("%w: staged generation key %x", storeerr.ErrCorrupt, key)
 		}
@@ -103,7 +121,7 @@ func (s *Store) ReadPurgeSchedule() ([]byte, error) { return s.readValue(prefixP
 
 // readValue returns the value of the only key with prefix, or nil.
 func (s *Store) readValue(prefix byte) (stored []byte, err error) {
-	err = s.visitPrefix(prefix, pebble.IterOptions{}, func(_, value []byte) error {
+	err = s.visitPrefix(prefix, func(_, value []byte) error {
 		stored = append([]byte{}, value...)
 		return nil
 	})
@@ -111,9 +129,8 @@ func (s *Store) readValue(prefix byte) (stored []byte, err error) {
 }
 
 // visitPrefix calls visit for each Pebble key that starts with prefix.
-func (s *Store) visitPrefix(prefix byte, options pebble.IterOptions, visit func(key, value []byte) error) error {
-	options.LowerBound, options.UpperBound = []byte{prefix}, []byte{prefix + 1}
-	return s.visitRange(options, visit)
+func (s *Store) visitPrefix(prefix byte, visit func(key, value []byte) error) error {
+	return s.visitRange(pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}}, visit)
 }
 
 // visitRange calls visit for each Pebble key within the bounds of options.

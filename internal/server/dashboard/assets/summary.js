@@ -21,6 +21,7 @@ export function renderSummary(report, nodes) {
     createFigure("Partitions", report.partition_count.toLocaleString("en")),
     createFigure("Moves in progress", report.moving_partition_count),
     createFigure("Data, one copy", ...describeDataSize(report)),
+    ...(report.hold_count > 0 ? [createFigure("Legal holds", report.hold_count.toLocaleString("en"))] : []),
     createFigure("Scanned records/s", formatRate(sumScanRates(upNodes))),
     createFigure("Write p99, worst node", formatLatency(findWorstLatencyMs(upNodes))),
   );
