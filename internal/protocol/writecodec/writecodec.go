@@ -43,7 +43,7 @@ func Encode(mutations []*pb.Mutation, matcher *symbols.Matcher) (encoded []*pb.M
 		}
 		encoded[i] = &pb.Mutation{
 			Key: mutation.Key, Value: slices.Clone(codes), RawSize: uint32(len(mutation.Value)),
-			Condition: mutation.Condition, ExpectedVersion: mutation.ExpectedVersion, Ordinal: mutation.Ordinal,
+			Condition: mutation.Condition, ExpectedVersion: mutation.ExpectedVersion, Ordinal: mutation.Ordinal, CheckOnly: mutation.CheckOnly, Add: mutation.Add,
 		}
 		checksum = xxh3.HashSeed(mutation.Value, checksum)
 	}

@@ -30,7 +30,7 @@ func encodeRequest(table *symbols.Table, mutations ...*pb.Mutation) *pb.WriteReq
 func TestDecodeRestoresEveryFieldOfAMutation(t *testing.T) {
 	table := trainTable(50)
 	full := &pb.Mutation{Key: []byte("b"), Value: photo.AppendValue(nil, 100, 1), Condition: pb.Condition_CONDITION_VERSION, ExpectedVersion: 7, Ordinal: 1}
-	require.Equal(t, 7, full.ProtoReflect().Descriptor().Fields().Len(), "Encode and this test must copy each new field")
+	require.Equal(t, 9, full.ProtoReflect().Descriptor().Fields().Len(), "Encode and this test must copy each new field")
 	expected := &pb.WriteRequest{Mutations: []*pb.Mutation{
 		{Key: []byte("a"), Delete: true}, full, {Key: []byte("c"), Value: photo.AppendRandomValue(nil, 1, 1, 1000), Ordinal: 2},
 	}}
@@ -42,6 +42,12 @@ func TestDecodeRestoresEveryFieldOfAMutation(t *testing.T) {
 	require.Zero(t, Decode(request, table))
 	request.ValueChecksum = 0
 	require.True(t, proto.Equal(expected, request))
+
+	// No valid check or add has a value, and an invalid one must not turn into a put.
+	full.CheckOnly, full.Add = true, new(int64(1))
+	request = encodeRequest(table, full)
+	require.Zero(t, Decode(request, table))
+	require.True(t, proto.Equal(full, request.Mutations[0]))
 }
 
 // A code without a symbol decodes to nothing, so a client could state the size and checksum of that result.
