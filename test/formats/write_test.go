@@ -44,6 +44,7 @@ func TestWriteFixtures(t *testing.T) {
 	writeJobFixtures(t, directory)
 	writeJobRecordFixture(t, directory)
 	writeRecoveredFixture(t, directory)
+	writeHoldsFixture(t, directory)
 }
 
 func putRecords(t *testing.T, store *kvclient.Client, records map[string]string) {

@@ -22,7 +22,7 @@ import (
 func TestConsoleSessions(t *testing.T) {
 	t.Parallel()
 	testcluster.RequireTools(t, "curl", "jq", "grpcurl")
-	for _, page := range []string{"docs/api.md", "docs/changes.md", "docs/cli.md", "docs/cuts.md"} {
+	for _, page := range []string{"docs/api.md", "docs/changes.md", "docs/cli.md", "docs/cuts.md", "docs/holds.md"} {
 		cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 18}) // As in `telwick dev`.
 		telwick, node, directory := cluster.NewCommand(t.Context()), cluster.Nodes()[0], t.TempDir()
 		addresses := strings.NewReplacer("127.0.0.1:7400", node.Address, "127.0.0.1:7500", node.HTTPAddress, "telwick ", telwick.Path+" ")
