@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -275,4 +276,24 @@ func TestNodeRefusesHoldsBeyondItsMemory(t *testing.T) {
 		require.Greater(c, c.removeCase("large"), 7000)
 		c.addHolds(holds[0])
 	}, func(config *server.Config) { config.Memory = server.MinMemory })
+}
+
+func TestRemovedHoldLeavesTheDisks(t *testing.T) {
+	runVirtualCluster(t, func(c virtualCluster) {
+		const purgeAfter = 2 * time.Minute
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", purgeAfter.String()))
+		key := []byte(rand.Text())
+		findKey := func() (paths []string) {
+			for _, node := range c.Nodes {
+				paths = append(paths, virtualcluster.FindFilesWith(c.T, node.Disk, "/data", key)...)
+			}
+			return paths
+		}
+		c.addHolds(hold.Hold{Case: "case", Key: key})
+		time.Sleep(purgeAfter)
+		require.Contains(c, fmt.Sprint(findKey()), ".sst")
+		c.removeCase("case")
+		time.Sleep(purgeAfter)
+		require.Empty(c, findKey())
+	})
 }

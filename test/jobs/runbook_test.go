@@ -81,6 +81,8 @@ func TestBackupRunbook(t *testing.T) {
 			records := jobtest.RecordMap{"{u42}/photo/1": name, "{u7}/photo/1": name, "invoice/8": name}
 			source.PutRecords(t, records)
 			drill.PutRecords(t, jobtest.MakeSmallRecords(2000, "of an earlier drill"))
+			drill.PutRecords(t, jobtest.RecordMap{"{released}/1": "of an earlier drill"})
+			drill.Run(t, 0, "hold", "add", "--case", "-released since", "--prefix", "{released}")
 			host := newRunbookHost(t, root, source, drill)
 			host.start(t, blocks[0][1]).WaitForExit(t, 0)
 			jobtest.AssertSameRecords(t, records, drill.ReadRecords(t))
