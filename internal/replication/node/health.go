@@ -159,8 +159,12 @@ func (l *loop) reportSilentPeer(peerID uint64) {
 	if l.health.TakeProbeRequest(time.Now(), peerID) {
 		notice := health.EncodeNotice(l.health.GetReport())
 		notice.RequestsProbe = true
-		l.outbox.send(group.Message{Envelope: transport.Envelope{Control: pb.Marshal(notice)}, NodeID: peerID, Flush: group.FlushAfterRound})
+		l.sendHealthNotice(peerID, notice)
 	}
+}
+
+func (l *loop) sendHealthNotice(peerID uint64, notice *pb.ReplicaControl) {
+	l.outbox.send(group.Message{Envelope: transport.Envelope{Control: pb.Marshal(notice)}, NodeID: peerID, Flush: group.FlushAfterRound})
 }
 
 // probeAfterSilence checks this node's port when a peer has missed a heartbeat. A blocked port also
