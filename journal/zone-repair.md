@@ -21,7 +21,8 @@ A draining node does not take a withheld repair, because its drain would pass th
 A new controller treats a node that has not reported as having no room, since an unknown capacity otherwise counts as unlimited.
 
 The headroom does not apply to the loss of one or two nodes whose replicas stay in equally good zones. The replacement of a disk must be able to become as full as its peers.
-Such a repair can still fill its last target, for example when one of four nodes without zones is lost at over 75%.
+Such a repair at first could fill its last target, for example when one of four nodes without zones was lost at over 75%, and so could a drain.
+Both now stop at the balancer's room of 1.5 reserves (`TestRepairOfOneNodeFillsNoDisk`, `TestDrainFillsNoDisk`).
 
 `TestRepairOfALostZoneNeverMakesAPutFail` runs the scenario on virtual time, with six nodes. Without the check, its puts fail with `disk_full`.
 

@@ -175,7 +175,7 @@ func TestFollowerStoresRoundsWithoutCutsAndReturnsToCuts(t *testing.T) {
 
 				status, err := c.Admin.GetStatus(t.Context())
 				require.NoError(t, err)
-				lostIDs := status.SystemPartition.Replicas[:2]
+				lostIDs := status.SystemPartition.Replicas[:3]
 				if lostName == "data partition" {
 					for _, partition := range c.ListDataPartitions() {
 						if ids := slices.DeleteFunc(partition.Replicas, func(id uint64) bool { return slices.Contains(status.SystemPartition.Replicas[:2], id) }); len(ids) >= 2 {

@@ -26,6 +26,9 @@ const (
 	minPlanSpacing    = 20 * time.Millisecond
 	// maxPlanAge forces a plan when only time has passed, since pins expire.
 	maxPlanAge = 10 * time.Second
+	// A plan may group followers activeGroupingInterval after one that did so and had actions, and otherwise after idleGroupingInterval.
+	activeGroupingInterval = 5 * time.Second
+	idleGroupingInterval   = time.Minute
 	// maxActionsPerSecond bounds the work of the controller, and the directory changes that every node
 	// receives. Moves of full partitions reach it only at about 30 GB/s.
 	maxActionsPerSecond = 150
@@ -55,6 +58,8 @@ type planLoop struct {
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
 	dueTime time.Time
+	// groupingTime is when a plan may next group followers.
+	groupingTime time.Time
 	// membershipReviewTime is that of the last advanceLeaseMembershipLocked.
 	membershipReviewTime time.Time
 	// membershipWaitTime is when plans last had no change of the lease's membership to wait for.
@@ -66,6 +71,7 @@ type planLoop struct {
 
 func (c *Controller) runPlans(ctx context.Context) error {
 	loop := &planLoop{Controller: c, advisor: health.NewAdvisor(), referenceTime: time.Now(), membershipWaitTime: time.Now(),
+		groupingTime:  time.Now().Add(idleGroupingInterval),
 		actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
 	defer loop.actions.Wait()
 	for {
@@ -77,6 +83,7 @@ func (c *Controller) runPlans(ctx context.Context) error {
 		if state, isDue := loop.captureState(max(start.Sub(waitStart)-MinReportInterval, 0)); isDue {
 			plan := planner.Plan(state)
 			loop.publishWithheldRepairs(state, plan)
+			loop.scheduleGrouping(state, plan)
 			loop.startActions(ctx, plan.Actions)
 		}
 		if err := wakeup.Sleep(ctx, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {
@@ -128,6 +135,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	state.ReplicaCount = setting.Replicas.Get(l.table)
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
 	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
+	state.IsGrouping = !now.Before(l.groupingTime)
 	return state, true
 }
 
@@ -189,6 +197,17 @@ func (l *planLoop) checkSizeStability(partitions []planner.Partition, now time.T
 		l.schedulePlan(stableTime)
 	}
 	return !now.Before(stableTime)
+}
+
+// scheduleGrouping takes the last plan and its input.
+func (l *planLoop) scheduleGrouping(state planner.State, plan planner.Result) {
+	switch {
+	case !state.IsGrouping || !state.IsBalancing:
+	case len(plan.Actions) > 0:
+		l.groupingTime = time.Now().Add(activeGroupingInterval)
+	default:
+		l.groupingTime = time.Now().Add(idleGroupingInterval)
+	}
 }
 
 func (l *planLoop) schedulePlan(dueTime time.Time) {

@@ -10,6 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/planner"
 	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/node"
@@ -152,9 +153,14 @@ func findInitialMember(bootstrapConfig *pb.BootstrapConfig, storeID uint64) *pb.
 
 // buildFirstDirectory gives the same result on every initial member.
 func buildFirstDirectory(bootstrapConfig *pb.BootstrapConfig) *pb.DirectoryUpdate {
-	nodes := make([]planner.Node, len(bootstrapConfig.Nodes))
+	// At level 1, some initial member runs release 0.3.0, which knows neither racks nor the ring.
+	isLevel2 := feature.Level(bootstrapConfig.ComputeFeatureLevels().GetActive()) >= feature.Level2
+	nodes, placePartitions := make([]planner.Node, len(bootstrapConfig.Nodes)), planner.PlaceScattered
 	for i, record := range bootstrapConfig.Nodes {
 		nodes[i] = planner.Node{ID: record.Id, Zone: record.Zone}
+		if isLevel2 {
+			nodes[i].Rack, placePartitions = record.Rack, planner.PlaceRing
+		}
 	}
 	update := &pb.DirectoryUpdate{
 		ClusterId: bootstrapConfig.ClusterId, Version: 1, Nodes: bootstrapConfig.Nodes, FeatureLevels: bootstrapConfig.ComputeFeatureLevels(),
@@ -163,7 +169,7 @@ func buildFirstDirectory(bootstrapConfig *pb.BootstrapConfig) *pb.DirectoryUpdat
 		update.Routes = append(update.Routes, &pb.Route{Partition: pb.NewDescriptor(partitionID, interval, nodeIDs), LeaderNodeId: nodeIDs[0]})
 	}
 	addRoute(pb.SystemPartitionID, position.All(), planner.PlaceSystemPartition(nodes))
-	for i, nodeIDs := range planner.PlacePartitions(nodes, int(bootstrapConfig.PartitionCount)) {
+	for i, nodeIDs := range placePartitions(nodes, int(bootstrapConfig.PartitionCount)) {
 		addRoute(pb.SystemPartitionID+1+uint64(i), position.Segment(uint64(i), uint64(bootstrapConfig.PartitionCount)), nodeIDs)
 	}
 	directory.ShareMembers(update.Routes)

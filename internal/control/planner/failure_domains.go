@@ -13,6 +13,10 @@ type domain struct {
 	zone, rack int
 }
 
+func (d domain) weighConflict(other domain) int {
+	return toInt(other.zone == d.zone)*zoneConflictWeight + toInt(other.rack == d.rack && d.rack != noRack)
+}
+
 // assignDomains returns the domain of each of nodes.
 func assignDomains(nodes []Node) []domain {
 	zones, racks, domains := map[string]int{}, map[[2]string]int{}, make([]domain, len(nodes))
@@ -58,7 +62,7 @@ func (c *copyset) countVotersInZone(from *node, zone int) (count int) {
 func (c *copyset) weighConflicts(from *node, d domain) (weight int) {
 	for _, other := range c.voters {
 		if other != from && !other.IsEvacuated {
-			weight += toInt(other.zone == d.zone)*zoneConflictWeight + toInt(other.rack == d.rack && d.rack != noRack)
+			weight += d.weighConflict(other.domain)
 		}
 	}
 	return weight

@@ -52,7 +52,7 @@ func TestRepairOfAWidespreadLossWithoutZonesLeavesHeadroom(t *testing.T) {
 	s := newSimulation(1, 12, 240)
 	s.IsBalancing = false
 	s.fillNodes(0.8)
-	for _, nodeID := range []uint64{1, 5, 9} {
+	for _, nodeID := range []uint64{1, 2, 3} {
 		s.destroyNode(nodeID)
 	}
 	s.settle(t)

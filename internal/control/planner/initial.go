@@ -11,7 +11,7 @@ const initialCopysetsPerNode = 6
 
 // PlaceSystemPartition returns the nodes of the system partition's first voters.
 func PlaceSystemPartition(nodes []Node) []uint64 {
-	indexes := chooseCopyset(nodes, make([]int, len(nodes)), countSystemVoters(len(nodes)), 0)
+	indexes := chooseCopyset(assignDomains(nodes), make([]int, len(nodes)), countSystemVoters(len(nodes)), 0)
 	return toNodeIDs(nodes, indexes)
 }
 
@@ -22,46 +22,46 @@ func countSystemVoters(nodeCount int) int {
 	return minVoterCount
 }
 
-// PlacePartitions returns the nodes of each of partitionCount new partitions, the intended leader
-// first. It requires at least three nodes. Every initial member computes the placement by itself, so the
-// result for a given input is part of the protocol.
-func PlacePartitions(nodes []Node, partitionCount int) [][]uint64 {
+// PlaceScattered is PlaceRing for a cluster that is created at feature level 1. It must agree with release 0.3.0.
+func PlaceScattered(nodes []Node, partitionCount int) [][]uint64 {
 	random := rand.NewPCG(uint64(len(nodes)), uint64(partitionCount))
 	copysets := make([][]int, min(partitionCount, len(nodes)*initialCopysetsPerNode/minVoterCount))
-	copysetCounts := make([]int, len(nodes))
+	copysetCounts, domains := make([]int, len(nodes)), assignDomains(nodes)
 	for i := range copysets {
-		copysets[i] = chooseCopyset(nodes, copysetCounts, minVoterCount, random.Uint64())
+		copysets[i] = chooseCopyset(domains, copysetCounts, minVoterCount, random.Uint64())
 	}
 	replicas := make([][]int, partitionCount)
 	for i := range replicas {
 		replicas[i] = slices.Clone(copysets[i%len(copysets)])
 	}
 	spreadLeaders(replicas, len(nodes))
-	placement := make([][]uint64, partitionCount)
+	return toPlacement(nodes, replicas)
+}
+
+func toPlacement(nodes []Node, replicas [][]int) [][]uint64 {
+	placement := make([][]uint64, len(replicas))
 	for i, indexes := range replicas {
 		placement[i] = toNodeIDs(nodes, indexes)
 	}
 	return placement
 }
 
-// chooseCopyset returns the indexes of size nodes that share the fewest zones and then have the
+// chooseCopyset returns the indexes of size nodes that share the fewest zones and racks, and then have the
 // lowest counts, and increments their counts. seed breaks ties.
-func chooseCopyset(nodes []Node, counts []int, size int, seed uint64) []int {
+func chooseCopyset(domains []domain, counts []int, size int, seed uint64) []int {
 	chosen := make([]int, 0, size)
 	for range size {
 		best, bestConflicts := -1, 0
-		offset := int(seed % uint64(len(nodes)))
-		seed /= uint64(len(nodes))
-		for step := range nodes {
-			index := (offset + step) % len(nodes)
+		offset := int(seed % uint64(len(domains)))
+		seed /= uint64(len(domains))
+		for step := range domains {
+			index := (offset + step) % len(domains)
 			if (best >= 0 && bestConflicts == 0 && counts[index] >= counts[best]) || slices.Contains(chosen, index) {
 				continue
 			}
 			conflicts := 0
 			for _, other := range chosen {
-				if nodes[index].Zone != "" && nodes[index].Zone == nodes[other].Zone {
-					conflicts++
-				}
+				conflicts += domains[index].weighConflict(domains[other])
 			}
 			if best < 0 || conflicts < bestConflicts || (conflicts == bestConflicts && counts[index] < counts[best]) {
 				best, bestConflicts = index, conflicts

@@ -30,13 +30,15 @@ type model struct {
 	partitions    []*partition
 	// meanLoad is the mean load of the nodes that are not evacuated, once they hold every replica.
 	meanLoad float64
-	maxMoves int
+	// maxHotRate is the scan rate of hot partitions above which a node is overloaded.
+	maxHotRate float64
+	maxMoves   int
 	// movingCount is the number of moves that are planned, or in progress with a quorum.
 	movingCount int
 	// hasWidespreadLoss is the result of that function for the input.
-	hasWidespreadLoss           bool
-	isBalancing, hasMaintenance bool
-	actions                     []Action
+	hasWidespreadLoss                       bool
+	isBalancing, isGrouping, hasMaintenance bool
+	actions                                 []Action
 }
 
 type node struct {
@@ -54,9 +56,15 @@ type node struct {
 	hasPeers                     bool
 	incomingCount, outgoingCount int
 	// isRepairing means that the node sends or receives a replica that a partition lacks, or that leaves an evacuated node.
-	isRepairing   bool
-	leaderLoad    float64
-	transferCount int
+	isRepairing bool
+	// leaderLoad and hotRate are the sums over the node's leaderships.
+	leaderLoad, hotRate float64
+	transferCount       int
+	// followers holds the active followers of the data partitions that the node leads.
+	followers []peer
+	// transferable holds the leaderships that a chain may take, and searchStart is the start of the last search that reached the node.
+	transferable []leadership
+	searchStart  *node
 }
 
 // peer counts the data partitions that a node shares with another.
@@ -91,7 +99,7 @@ type partition struct {
 }
 
 func newModel(state State) *model {
-	m := &model{maxMoves: state.MaxMovesPerNode, isBalancing: state.IsBalancing, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
+	m := &model{maxMoves: state.MaxMovesPerNode, isBalancing: state.IsBalancing, isGrouping: state.IsGrouping, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
 	nodesByID := m.addNodes(state.Nodes)
 	m.chooseVoterCounts(state)
 	partitions := make([]partition, len(state.Partitions))
@@ -303,6 +311,16 @@ func (c *copyset) needsProvisionalVoter(from, to *node) bool {
 		}
 	}
 	return voterCount-provisionalCount <= voterCount/2
+}
+
+// countPartitionsAfter returns the number of partitions whose voters are those of c with `to` instead of from, which may be nil.
+func (c *copyset) countPartitionsAfter(from, to *node) int {
+	for _, other := range to.copysets {
+		if len(other.voters) == len(c.voters)+toInt(from == nil) && !slices.ContainsFunc(c.voters, func(n *node) bool { return n != from && !other.hasVoter(n) }) {
+			return len(other.partitions)
+		}
+	}
+	return 0
 }
 
 // isSuitable reports whether `to` can replace from without needing a repair itself.

@@ -2,8 +2,8 @@
 // cluster's state: it has no clock, no I/O and no memory of earlier plans.
 //
 // In order of priority, a plan replaces the replicas of evacuated nodes and corrects voter counts,
-// replaces degraded replicas, separates zones and racks, spreads bytes in proportion to capacity, and evens out
-// leaders. Every optional step strictly improves its own measure and worsens no earlier one, so
+// replaces degraded replicas, separates zones and racks, spreads bytes in proportion to capacity, evens out
+// leaders, and groups their active followers. Every optional step strictly improves its own measure and worsens no earlier one, so
 // repeated planning reaches a fixed point.
 package planner
 
@@ -91,6 +91,9 @@ type State struct {
 	MaxMovesPerNode int
 	// IsBalancing enables the optional steps, which are all but repair and maintenance.
 	IsBalancing bool
+	// IsGrouping lets a balancing plan that has no other action lower the number of active followers. That search is
+	// the most expensive step, so its caller paces it.
+	IsGrouping bool
 }
 
 // Action is either a move or a leadership transfer.

@@ -13,33 +13,35 @@ import (
 
 func TestInitialPlacementIsEvenAndSeparatesZones(t *testing.T) {
 	for _, nodeCount := range []int{3, 4, 5, 6, 9, 16, 96, 600} {
-		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
-			var zones []string
-			if nodeCount%3 == 0 {
-				zones = []string{"a", "b", "c"}
-			}
-			s := newSimulation(1, nodeCount, 6*nodeCount, zones...)
-			assert.Equal(t, slices.Repeat([]float64{18}, nodeCount), s.listReplicaCounts())
-			assert.LessOrEqual(t, slices.Max(s.listLeaderCounts()), 7.0)
-			assert.GreaterOrEqual(t, slices.Min(s.listLeaderCounts()), 5.0)
-			assert.LessOrEqual(t, s.getMaxPeerCount(), 2*initialCopysetsPerNode)
-			assert.Len(t, s.Partitions[0].NodeIDs, countSystemVoters(nodeCount))
-			if zones != nil {
-				assert.Equal(t, 3, s.countZones())
-			}
-			for i := range s.Partitions {
-				s.Partitions[i].Size = 0
-			}
-			s.settle(t)
-			assert.Zero(t, s.moveCount, "moves in a new cluster")
-		})
+		for name, place := range initialPlacements {
+			t.Run(fmt.Sprintf("%s/nodes=%d", name, nodeCount), func(t *testing.T) {
+				var zones []string
+				if nodeCount%3 == 0 {
+					zones = []string{"a", "b", "c"}
+				}
+				s := newSimulationWith(place, 1, nodeCount, 6*nodeCount, zones...)
+				assert.Equal(t, slices.Repeat([]float64{18}, nodeCount), s.listReplicaCounts())
+				assert.LessOrEqual(t, slices.Max(s.listLeaderCounts()), 7.0)
+				assert.GreaterOrEqual(t, slices.Min(s.listLeaderCounts()), 5.0)
+				assert.LessOrEqual(t, s.getMaxPeerCount(), 2*initialCopysetsPerNode)
+				assert.Len(t, s.Partitions[0].NodeIDs, countSystemVoters(nodeCount))
+				if zones != nil {
+					assert.Equal(t, 3, s.countZones())
+				}
+				for i := range s.Partitions {
+					s.Partitions[i].Size = 0
+				}
+				s.settle(t)
+				assert.Zero(t, s.moveCount, "moves in a new cluster")
+			})
+		}
 	}
 }
 
 // Initial members that run different builds must agree, so this result must never change.
 func TestInitialPlacementIsStable(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}, {ID: 4, Zone: "a"}, {ID: 5}}
-	assert.Equal(t, "[1 2 3 5 4] [[4 5 2] [3 1 5] [2 3 4] [1 2 3]]", fmt.Sprint(PlaceSystemPartition(nodes), PlacePartitions(nodes, 4)))
+	assert.Equal(t, "[1 2 3 5 4] [[4 5 2] [3 1 5] [2 3 4] [1 2 3]]", fmt.Sprint(PlaceSystemPartition(nodes), PlaceScattered(nodes, 4)))
 }
 
 func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
@@ -221,6 +223,8 @@ func BenchmarkPlan(b *testing.B) {
 			Plan(s.State)
 		}
 	}
+	b.Run("grouping", run)
+	s.IsGrouping = false
 	b.Run("settled", run)
 	s.destroyZone("a")
 	s.electLeaders()
@@ -228,6 +232,14 @@ func BenchmarkPlan(b *testing.B) {
 	s = newSimulation(1, 667, 50_000, "a", "b", "c")
 	s.addNodes(333)
 	b.Run("growing", run)
+	for _, replicaCount := range []int{3, 5} {
+		s = newHashedSimulation(PlaceScattered, 1000)
+		s.ReplicaCount = replicaCount
+		s.settle(b)
+		b.Run(fmt.Sprintf("partitions=6000/replicas=%d/grouping", replicaCount), run)
+		s.IsGrouping = false
+		b.Run(fmt.Sprintf("partitions=6000/replicas=%d/settled", replicaCount), run)
+	}
 }
 
 func TestSmallClusterMovesOnlyWhatItMust(t *testing.T) {

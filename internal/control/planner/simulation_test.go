@@ -13,6 +13,8 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
+var initialPlacements = map[string]func([]Node, int) [][]uint64{"ring": PlaceRing, "scattered": PlaceScattered}
+
 // simulation carries out plans on a State. A move lasts a random number of rounds.
 type simulation struct {
 	State
@@ -28,10 +30,14 @@ type simulation struct {
 
 // newSimulation founds a cluster whose partition sizes are uniform from 128 to 256 MiB, as splits leave them.
 func newSimulation(seed uint64, nodeCount, partitionCount int, zones ...string) *simulation {
-	s := &simulation{State: State{MaxMovesPerNode: 2, IsBalancing: true}, random: rand.New(rand.NewPCG(seed, 0)), zones: zones}
+	return newSimulationWith(PlaceRing, seed, nodeCount, partitionCount, zones...)
+}
+
+func newSimulationWith(place func([]Node, int) [][]uint64, seed uint64, nodeCount, partitionCount int, zones ...string) *simulation {
+	s := &simulation{State: State{MaxMovesPerNode: 2, IsBalancing: true, IsGrouping: true}, random: rand.New(rand.NewPCG(seed, 0)), zones: zones}
 	s.addNodes(nodeCount)
 	s.Partitions = append(s.Partitions, Partition{ID: pb.SystemPartitionID, NodeIDs: PlaceSystemPartition(s.Nodes)})
-	for i, nodeIDs := range PlacePartitions(s.Nodes, partitionCount) {
+	for i, nodeIDs := range place(s.Nodes, partitionCount) {
 		s.Partitions = append(s.Partitions, Partition{ID: uint64(i + 2), NodeIDs: nodeIDs, Size: 128<<20 + s.random.Uint64N(128<<20)})
 	}
 	s.electLeaders()
