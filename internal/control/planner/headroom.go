@@ -30,7 +30,7 @@ func (m *model) lacksHeadroom(p *partition, from, to *node) bool {
 		return false
 	}
 	if from == nil || (from.IsDown && (m.hasWidespreadLoss || p.countVotersInZone(from, to.zone) > p.countVotersInZone(from, from.zone))) {
-		return to.IsUnreported || to.room-p.weight < float64(to.CapacityBytes)*headroomFraction
+		return to.room-p.weight < float64(to.CapacityBytes)*headroomFraction
 	}
 	return from.IsEvacuated && !to.hasRoom(p)
 }

@@ -157,3 +157,19 @@ func TestMaintenanceMovesLeadershipsAndNoReplica(t *testing.T) {
 		assert.LessOrEqual(t, slices.Max(s.listLeaderCounts()), 11.0, "the mean is 9")
 	}
 }
+
+func TestNodeThatHasNotReportedItsRoomReceivesNoReplica(t *testing.T) {
+	for name, change := range map[string]func(s *simulation){
+		"full":     func(s *simulation) { s.fillDisk(1) },
+		"draining": func(s *simulation) { s.getNode(1).IsEvacuated = true },
+		"lost":     func(s *simulation) { s.destroyNode(1) },
+	} {
+		s := newSimulation(1, 4, 12)
+		s.Partitions = s.getDataPartitions()
+		for i := range s.Nodes[1:] {
+			s.Nodes[i+1].IsUnreported, s.Nodes[i+1].IsImpaired = true, true
+		}
+		change(s)
+		assert.Equal(t, Result{}, Plan(s.State), name)
+	}
+}

@@ -140,6 +140,9 @@ func (m *model) addNodes(inputs []Node) map[uint64]*node {
 		if input.CapacityBytes > 0 && meanCapacity > 0 {
 			n.share, n.room = float64(input.CapacityBytes)/meanCapacity, float64(input.AvailableBytes)
 		}
+		if input.IsUnreported {
+			n.room = 0
+		}
 		nodesByID[n.ID] = n
 		m.hasMaintenance = m.hasMaintenance || n.IsInMaintenance
 		if !n.IsEvacuated {

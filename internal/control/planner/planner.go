@@ -46,7 +46,7 @@ type Node struct {
 	IsBusy bool
 	// IsFull marks a node that is never a target.
 	IsFull bool
-	// IsUnreported marks a node whose room is not known yet.
+	// IsUnreported marks a node whose room is not known yet, and counts as none.
 	IsUnreported bool
 	// CapacityBytes is 0 if unknown, which counts as the mean capacity with no limit on AvailableBytes.
 	CapacityBytes uint64
