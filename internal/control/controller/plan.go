@@ -32,6 +32,7 @@ const (
 	// maxActionsPerSecond bounds the work of the controller, and the directory changes that every node
 	// receives. Moves of full partitions reach it only at about 30 GB/s.
 	maxActionsPerSecond = 150
+	actionBatchInterval = 100 * time.Millisecond
 	// actionTimeout bounds the request that starts an action, not the move itself.
 	actionTimeout = 10 * time.Second
 	// blockDuration is how long a partition is left alone after a failure or a leadership transfer.
@@ -80,16 +81,29 @@ func (c *Controller) runPlans(ctx context.Context) error {
 			return err
 		}
 		start := time.Now()
+		var actions []planner.Action
 		if state, isDue := loop.captureState(max(start.Sub(waitStart)-MinReportInterval, 0)); isDue {
 			plan := planner.Plan(state)
 			loop.publishWithheldRepairs(state, plan)
 			loop.scheduleGrouping(state, plan)
-			loop.startActions(ctx, plan.Actions)
+			actions = plan.Actions
 		}
-		if err := wakeup.Sleep(ctx, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {
+		if err := loop.startActionsDuring(ctx, actions, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {
 			return err
 		}
 	}
+}
+
+// startActionsDuring starts actions at the limited rate, and returns after spacing. Those that remain are left to the next plan.
+// With only one burst for each plan, the time of a plan would limit the repair of a large cluster.
+func (l *planLoop) startActionsDuring(ctx context.Context, actions []planner.Action, spacing time.Duration) error {
+	endTime := time.Now().Add(spacing)
+	for actions = l.startActions(ctx, actions); len(actions) > 0 && time.Until(endTime) > actionBatchInterval; actions = l.startActions(ctx, actions) {
+		if err := wakeup.Sleep(ctx, actionBatchInterval); err != nil {
+			return err
+		}
+	}
+	return wakeup.Sleep(ctx, time.Until(endTime))
 }
 
 // captureState detects failures and, if a plan is due, returns the planner's input.
@@ -217,23 +231,24 @@ func (l *planLoop) schedulePlan(dueTime time.Time) {
 }
 
 // startActions skips the partitions that changed or were dropped while the planner ran. Actions are in
-// order of priority, and those beyond the rate limit are left to the next plan.
-func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) {
+// order of priority, and it returns those beyond the rate limit.
+func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) (remaining []planner.Action) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, action := range actions {
+	for index, action := range actions {
 		partition := l.partitionsByID[action.PartitionID]
 		if partition == nil || partition.route.Partition.Epoch != partition.plannedEpoch {
 			continue
 		}
 		if !l.actionLimiter.Allow() {
 			l.isPlanStale = true
-			return
+			return actions[index:]
 		}
 		partition.requested, partition.isRequesting = action, true
 		epoch := partition.plannedEpoch
 		l.actions.Go(func() { l.runAction(ctx, partition, epoch, action) })
 	}
+	return nil
 }
 
 func (c *Controller) runAction(ctx context.Context, partition *partitionState, epoch uint64, action planner.Action) {

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/internal/control/planner"
 	"github.com/telwick/telwick/internal/health"
@@ -87,5 +89,29 @@ func TestPlannerIgnoresANodeWhoseJoinIsNotCommitted(t *testing.T) {
 		require.Error(t, err)
 		state, _ := (&planLoop{Controller: c, advisor: health.NewAdvisor(), referenceTime: time.Now()}).captureState(0)
 		require.Len(t, state.Nodes, 3)
+	})
+}
+
+func TestActionsBeyondOneBurstStartAtTheLimitedRateUntilTheNextPlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const actionCount, spacing = 1000, 2 * time.Second
+		c, _ := startController(t, newStore(t))
+		loop := &planLoop{Controller: c, actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
+		var actions []planner.Action
+		var partitions []*partitionState
+		c.mu.Lock()
+		for index := range uint64(actionCount) {
+			route := makeRoute(index+100, position.Segment(index, actionCount))
+			partition := &partitionState{route: route, plannedEpoch: route.Partition.Epoch}
+			c.partitionsByID[index+100], partitions = partition, append(partitions, partition)
+			actions = append(actions, planner.Action{PartitionID: index + 100, LeaderNodeID: 1})
+		}
+		c.mu.Unlock()
+		startTime := time.Now()
+		require.NoError(t, loop.startActionsDuring(t.Context(), actions, spacing))
+		require.Equal(t, spacing, time.Since(startTime))
+		loop.actions.Wait()
+		startedCount := slices.IndexFunc(partitions, func(partition *partitionState) bool { return partition.requested.LeaderNodeID == 0 })
+		require.InDelta(t, 3*maxActionsPerSecond, startedCount, 20)
 	})
 }

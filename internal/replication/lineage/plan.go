@@ -57,6 +57,7 @@ func (s *State) planExclusions(view View) map[uint64]witnessSet {
 	}
 	plan := map[uint64]witnessSet{}
 	chosen, canExclude := s.chooseWitnesses(view)
+	view.Nodes = s.listRelevantNodes(view.Nodes)
 	for nodeID, contact := range view.Peers {
 		switch current := s.findExclusion(nodeID); {
 		case contact == ContactAlive:
@@ -68,7 +69,7 @@ func (s *State) planExclusions(view View) map[uint64]witnessSet {
 		// nodeID and is restored. New witnesses, which never saw the end, then prove the copy's exclusion.
 		case current.state == stateUnproven:
 			plan[nodeID] = current.witnesses
-		// Equal witnesses are already checked, which saves four passes over the nodes.
+		// Equal witnesses are already checked.
 		case canExclude && (current.witnesses.isEqual(chosen) || s.needsRenewal(current.witnesses, chosen, view)):
 			plan[nodeID] = chosen
 		// Below record.MinSequence, it is the only evidence of a replica that is still fenced after a reboot.
@@ -124,6 +125,21 @@ func (s *State) canAlwaysEndWithout(witnesses witnessSet, nodes []*pb.NodeRecord
 		outageSize = max(outageSize, count)
 	}
 	return len(usableIDs)-outageSize >= witnesses.getEndCount()
+}
+
+// listRelevantNodes returns the few of nodes on which canAlwaysEnd depends for the existing exclusions: this one, their
+// witnesses, and enough members for the largest outage.
+func (s *State) listRelevantNodes(nodes []*pb.NodeRecord) (relevant []*pb.NodeRecord) {
+	witnessIDs, activeCount := s.listWitnesses(), 0
+	for _, node := range nodes {
+		if _, isWitness := slices.BinarySearch(witnessIDs, node.Id); isWitness || node.Id == s.nodeID || activeCount <= 2*maxOutageSize {
+			relevant = append(relevant, node)
+		}
+		if node.IsActive() {
+			activeCount++
+		}
+	}
+	return relevant
 }
 
 func (s *State) findOwnIndex(nodes []*pb.NodeRecord) int {

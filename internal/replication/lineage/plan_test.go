@@ -3,6 +3,7 @@ package lineage
 import (
 	"maps"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -265,4 +266,39 @@ func BenchmarkPlanDuringZoneOutage(b *testing.B) {
 		state.listStampHolders(view)
 	}
 	require.Len(b, state.ListExcludedNodes(), 30)
+}
+
+// BenchmarkPlanWithKeptWitnesses has exclusions whose witnesses are no longer those that would be chosen, as while a repair changes the peers.
+func BenchmarkPlanWithKeptWitnesses(b *testing.B) {
+	state, view := newConfirmedState(strings.Repeat("abc", 333))
+	view.Peers = map[uint64]Contact{}
+	for _, node := range view.Nodes[1:46] {
+		if node.Zone == "b" {
+			view.Peers[node.Id] = ContactDown
+		}
+	}
+	state = state.UpdateExclusions(view).SealExclusions(1)
+	view.Peers[view.Nodes[500].Id] = ContactAlive
+	for b.Loop() {
+		state = state.UpdateExclusions(view)
+	}
+	require.Len(b, state.ListExcludedNodes(), 15)
+}
+
+func TestRelevantNodesDecideLikeAllNodesWhetherAnExclusionCanEnd(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	memberships := []pb.Membership{pb.Membership_MEMBERSHIP_ACTIVE, pb.Membership_MEMBERSHIP_ACTIVE, pb.Membership_MEMBERSHIP_DRAINING, pb.Membership_MEMBERSHIP_LOST}
+	for range 5000 {
+		state, view := newConfirmedState(strings.Repeat("abc", 1+random.IntN(6)))
+		witnesses := witnessSet{continuityIDs: map[uint64]uint64{}}
+		for _, node := range view.Nodes[1:] {
+			node.Membership = memberships[random.IntN(len(memberships))]
+			if random.IntN(2) == 0 {
+				witnesses.continuityIDs[node.Id] = state.responses[node.Id].ContinuityId
+			}
+		}
+		witnesses.proofCount = random.IntN(len(witnesses.continuityIDs) + 1)
+		state.exclusions = []exclusion{{witnesses: witnesses}}
+		require.Equal(t, state.canAlwaysEnd(witnesses, view.Nodes), state.canAlwaysEnd(witnesses, state.listRelevantNodes(view.Nodes)))
+	}
 }
