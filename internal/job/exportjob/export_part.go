@@ -114,10 +114,12 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 	saveCtx, files := context.WithoutCancel(ctx), newFileStager(ctx, session, deletions, cmp.Or(options.Workers, kvclient.DefaultWorkers))
 	scanErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
 		readers, ctx := errgroup.WithContext(ctx)
+		var hasScanEnded atomic.Bool
 		if !hasHolds {
-			readers.Go(func() error { return w.writeHolds(ctx, cut) })
+			readers.Go(func() error { return w.writeHolds(ctx, cut, &hasScanEnded) })
 		}
 		readers.Go(func() error {
+			defer hasScanEnded.Store(true)
 			return w.cluster.ScanParallel(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
 				meter.AddInterval(page.Interval, len(page.Records))
 				return files.appendPage(ctx, page)
@@ -150,12 +152,19 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 }
 
 // writeHolds stores the legal holds of the part. An export without a cut reads them at its end instead.
-func (w *partWriter) writeHolds(ctx context.Context, cut *archive.Cut) error {
-	file, _, err := holdExport{cluster: w.cluster, store: w.store, interval: w.session.GetSegment().Interval(), prefix: w.options.Prefix, cut: cut}.writeFile(ctx)
-	if err == nil {
-		w.holdFile.Store(&file)
+// It retries an unavailable partition until the scan has ended, because the scan may reach that partition hours later.
+func (w *partWriter) writeHolds(ctx context.Context, cut *archive.Cut, hasScanEnded *atomic.Bool) error {
+	holds := holdExport{cluster: w.cluster, store: w.store, interval: w.session.GetSegment().Interval(), prefix: w.options.Prefix, cut: cut}
+	for {
+		isLastAttempt := hasScanEnded.Load()
+		file, _, err := holds.writeFile(ctx)
+		if err == nil {
+			w.holdFile.Store(&file)
+		}
+		if isLastAttempt || ctx.Err() != nil || !errors.Is(err, kvclient.ErrUnavailable) {
+			return err
+		}
 	}
-	return err
 }
 
 // updateHeader precedes each commit.
