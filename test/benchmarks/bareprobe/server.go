@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -30,11 +31,14 @@ type server struct {
 
 // serve returns only on an error.
 func serve(addresses []string, index int, directory string) error {
-	_, port, err := net.SplitHostPort(addresses[index])
+	host, port, err := net.SplitHostPort(addresses[index])
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", ":"+port)
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
 	if err != nil {
 		return err
 	}
@@ -45,7 +49,7 @@ func serve(addresses []string, index int, directory string) error {
 		return err
 	}
 	failures := make(chan error)
-	go func() { failures <- s.syncAppends(filepath.Join(directory, "bareprobe")) }()
+	go func() { failures <- s.syncAppends(filepath.Join(directory, fmt.Sprint("bareprobe-", index))) }()
 	go func() { failures <- s.acceptConnections(listener) }()
 	return <-failures
 }
