@@ -29,7 +29,7 @@ has a partition that none knows. The 20 cases are now `TestWritesAfterARecoveryS
 
 ## Why the source has every write that a present node holds
 
-Within a partition, Raft's election rule gives that. The right side of a split starts with everything that its parent acknowledged for it, and the parent acknowledges nothing for it afterwards.
+Within a partition, Raft's election rule gives that, except for [five voters without a quorum](five-replicas.md#the-recovery-plan). The right side of a split starts with everything that its parent acknowledged for it, and the parent acknowledges nothing for it afterwards.
 Take the first committed entry that the source lacks. A quorum of one of the source's last two configurations acknowledged it. If the present replicas are a quorum in every configuration
 of the source's unapplied log, one of them has that entry, and a later log than the source, which is a contradiction. So `present` loses nothing, unless a replica has forgotten an entry.
 

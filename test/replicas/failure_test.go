@@ -1,8 +1,10 @@
 package replicas
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,12 +79,7 @@ func TestRecoveryOfFiveVoters(t *testing.T) {
 				}
 				c.requireAllRecords("")
 
-				c.Admin.Close()
-				c.Admin = admin.New(admin.Config{Endpoints: []string{"n4:7400"}, Network: c.Network.StartHost("later-operator")})
-				c.Nodes[0].Config.ClusterName = c.GetStatusAfter(0).ClusterName
-				for index := range absentIDs {
-					c.AddNode(fmt.Sprint("added", index), virtualcluster.NewDisk(), "n4:7400")
-				}
+				c.addNodesToRecoveredCluster(c.Nodes[4], len(absentIDs))
 				c.waitForVoters(5, absentIDs...)
 			})
 		})
@@ -135,4 +132,49 @@ func TestNewClientServesThroughTheLastOfThreeEndpoints(t *testing.T) {
 			require.NoError(c, err)
 		}
 	})
+}
+
+// The former leader's last put may have been committed by a later leader that is absent too. The present nodes look the same either way.
+func TestRecoveryFromTwoOfFiveVotersReportsThePutsOfTheLogThatItDrops(t *testing.T) {
+	runWithFiveReplicas(t, 5, func(c cluster) {
+		key, value := []byte("key0"), []byte("only in the log of the former leader")
+		partition, err := c.Admin.LocatePartition(c.Context(), key)
+		require.NoError(c, err)
+		formerID := partition.Leader
+		otherIDs := slices.DeleteFunc(partition.Replicas, func(nodeID uint64) bool { return nodeID == formerID })
+		store := c.NewStore()
+		_, err = store.Get(c.Context(), key)
+		require.NoError(c, err)
+		c.BlockLinks(fmt.Sprint("n", formerID-1), "n0", "n1", "n2", "n3", "n4")
+		ctx, cancel := context.WithTimeout(c.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err = store.Put(ctx, key, value)
+		require.ErrorIs(c, err, kvclient.ErrOutcomeUnknown)
+		require.NoError(c, store.Close())
+		time.Sleep(5 * time.Second)
+		c.stopNodes(otherIDs[1:]...)
+		time.Sleep(5 * time.Second)
+		c.Network.Heal()
+
+		_, err = c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+		require.NoError(c, err)
+		c.addNodesToRecoveredCluster(c.Nodes[formerID-1], 3)
+		c.waitForVoters(5, otherIDs[1:]...)
+		record, err := c.NewStore().Get(c.Context(), key)
+		require.NoError(c, err)
+		require.NotEqual(c, value, record.Value)
+		c.WaitUntil("the status shows the put", func() bool {
+			return slices.Contains(virtualcluster.ListProblems(c.GetStatusAfter(time.Second)), fmt.Sprint(formerID, " lost_writes"))
+		})
+	})
+}
+
+// addNodesToRecoveredCluster also replaces c.Admin, since the cluster ID may have changed.
+func (c cluster) addNodesToRecoveredCluster(present *virtualcluster.Node, count int) {
+	c.Admin.Close()
+	c.Admin = admin.New(admin.Config{Endpoints: []string{present.Config.Listen}, Network: c.Network.StartHost("later-operator")})
+	c.Nodes[0].Config.ClusterName = c.GetStatusAfter(0).ClusterName
+	for index := range count {
+		c.AddNode(fmt.Sprint("added", index), virtualcluster.NewDisk(), present.Config.Listen)
+	}
 }

@@ -146,8 +146,10 @@ type world struct {
 	// image is an earlier disk of node 1, which a recovery may find in place of the current one.
 	image disk
 	// committed holds the committed log of each partition.
-	committed                   [2]replica
-	putCount, electionCount     uint8
+	committed               [2]replica
+	putCount, electionCount uint8
+	// inheritedPuts has a bit for each put that was committed in a later term than its own, in a layout of five nodes or more.
+	inheritedPuts               uint8
 	hasImage, hasSplit, hasMove bool
 }
 
@@ -278,6 +280,11 @@ func (w world) visitReplication(node, partition int, visit func(world, step)) {
 		}
 	}
 	if w.isQuorum(leader, matching) && leader.length > w.committed[partition].length {
+		for _, e := range leader.log[w.committed[partition].length:leader.length] {
+			if isPut := e.getKind() == kindPutKey0 || e.getKind() == kindPutKey1; isPut && e.getTerm() < leader.term && w.countNodes() >= 5 {
+				w.inheritedPuts |= 1 << (e & 3)
+			}
+		}
 		w.committed[partition] = leader.truncate(leader.length)
 		w.committed[partition].applied = 0
 		visit(w, step{"commit", node, partition, 0})

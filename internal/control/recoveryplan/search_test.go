@@ -67,7 +67,9 @@ type situation struct {
 	disks        [maxNodeCount]disk
 	fenced       nodeSet
 	acknowledged [2]uint8
-	isRestored   bool
+	// inheritedPuts is that of the world.
+	inheritedPuts uint8
+	isRestored    bool
 }
 
 // describeReplica is what a node reports of r, a replica of partition.
@@ -214,6 +216,9 @@ func (s situation) checkKey(key int, rebuilt *pb.RebuiltInterval) string {
 	case !hasHolder:
 		return ""
 	}
+	if rebuilt.Quorum == pb.Quorum_QUORUM_LOST {
+		heldPuts &^= s.inheritedPuts // The exception in the package comment.
+	}
 	switch lostPuts := s.acknowledged[key] &^ s.disks[rebuilt.Partition.Members[0].NodeId-1].findHolder(key).listPuts(key); {
 	case lostPuts&heldPuts != 0:
 		return "loses an acknowledged put that a present node holds"
@@ -239,7 +244,7 @@ func (c *checker) findViolation(w world) (violation string) {
 		return d
 	}
 	for present := nodeSet(1); present < 1<<c.countNodes(); present++ {
-		s := situation{acknowledged: acknowledged}
+		s := situation{acknowledged: acknowledged, inheritedPuts: w.inheritedPuts}
 		for node, d := range w.disks {
 			if present.hasNode(node) {
 				s.disks[node] = getStored(d)
@@ -293,7 +298,7 @@ func TestExhaustiveSearch(t *testing.T) {
 		"both":          {budget: budget{putCount: 1, splits: true, moves: true}},
 		"restored disk": {budget: budget{putCount: 1, electionCount: 1, splits: true, copiesDisk: true}, defects: []defect{restoredReplicaIsReady}},
 
-		"elections of five voters":     {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1}, defects: []defect{unappliedEntriesAreCut}},
+		"elections of five voters":     {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 2}, defects: []defect{unappliedEntriesAreCut}},
 		"split of five voters":         {layout: fiveVoters, budget: budget{putCount: 1, splits: true}},
 		"restored disk of five voters": {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1, copiesDisk: true}, defects: []defect{restoredReplicaIsReady}},
 		"from three voters to four":    {layout: layout{0b0111, 0b1111}, budget: budget{putCount: 1, moves: true}},
@@ -302,7 +307,7 @@ func TestExhaustiveSearch(t *testing.T) {
 		"from four voters to three":    {layout: layout{0b1111, 0b0111}, budget: budget{putCount: 1, moves: true}},
 
 		"move of one of five voters":                 {layout: layout{0b011111, 0b101111}, budget: budget{putCount: 1, moves: true}, isDeep: true},
-		"two elections of five voters":               {layout: fiveVoters, budget: budget{putCount: 2, electionCount: 2}, isDeep: true},
+		"two puts and elections of five voters":      {layout: fiveVoters, budget: budget{putCount: 2, electionCount: 2}, isDeep: true},
 		"split of five voters with an election":      {layout: fiveVoters, budget: budget{putCount: 1, electionCount: 1, splits: true}, isDeep: true},
 		"from four voters to five with an election":  {layout: layout{0b01111, 0b11111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
 		"from five voters to four with an election":  {layout: layout{0b11111, 0b01111}, budget: budget{putCount: 1, electionCount: 1, moves: true}, isDeep: true},
