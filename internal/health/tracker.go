@@ -127,6 +127,10 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 	}
 	report.IsIsolated = (sample.PeerCount > 0 || sample.AreProbesUnanswered) && len(report.UnreachablePeerIds) == sample.PeerCount
 	t.report = report
+	// A worse fault can also be one of the whole cluster. A stall needs no settling, and can recur with every sync.
+	if severity := computeSeverity(report); severity > computeSeverity(previous) && severity != severityStalled {
+		t.degradation = stopwatch{}
+	}
 	t.isDegradationSettled = t.degradation.update(now, computeSeverity(report) > severityNone) >= settleDuration
 	maps.DeleteFunc(t.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receiveTime) > peerReportLifetime })
 	t.summarizeSpace()

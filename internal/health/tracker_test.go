@@ -91,6 +91,14 @@ func TestLeadershipMovesOnlyToAHealthierNode(t *testing.T) {
 	}
 }
 
+func TestWorseFaultOfASlowNodeWaitsForTheReportsOfItsPeers(t *testing.T) {
+	slowFullSample := fullSample
+	slowFullSample.SyncLatency = slowSample.SyncLatency
+	c := new(testCluster).run(6*time.Second, slowSample, slowSample, slowSample)
+	assert.Empty(t, c.run(settleDuration/2, slowFullSample, slowSample, slowSample).listBetterLeaders(1))
+	assert.Equal(t, []uint64{2, 3}, c.run(settleDuration, slowFullSample, slowSample, slowSample).listBetterLeaders(1))
+}
+
 func TestLeadershipNeverMovesInACycle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		samples := rapid.SliceOfN(rapid.SampledFrom([]Sample{normalSample, busySample, slowSample, fullSample, criticalSample, blockedSample}),
