@@ -37,10 +37,17 @@ func (c cluster) waitUntilZoneCanStop(zone string) {
 }
 
 func TestZonesRestartInTurnWithoutAFailedCallOrAMove(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("replicas=", replicaCount), func(t *testing.T) { testZoneRestarts(t, replicaCount) })
+	}
+}
+
+func testZoneRestarts(t *testing.T, replicaCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 9, 27)
+		require.NoError(t, c.Admin.ChangeReplicaCount(t.Context(), replicaCount))
 		c.set("dead-after", "2s")
-		before := c.GetStatusAfter(0)
+		before := c.GetStatusAfter(10 * time.Second)
 		// An election takes longer than this timeout.
 		defer c.startLoad(500 * time.Millisecond)()
 		for _, zone := range zones {

@@ -7,11 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
+
+// transferSettleDuration outlasts a transfer into the zone that began just before its maintenance.
+const transferSettleDuration = 2 * time.Second
 
 // StartMaintenance starts the maintenance of zone, or sets its end anew. It waits until the zone leads no partition
 // that has a voter on an answering node of another zone.
@@ -54,6 +58,9 @@ func (o *operation) requireMaintenanceLevel() error {
 
 // waitForTransfers takes a directory version that has the maintenance of zone.
 func (o *operation) waitForTransfers(zone string, version uint64) error {
+	if err := wakeup.Sleep(o.ctx, min(transferSettleDuration, o.config.Timeout/4)); err != nil {
+		return err
+	}
 	leastCount := math.MaxInt
 	return o.retry(func() error {
 		s := o.collectStatus()
