@@ -1,4 +1,4 @@
-# Replicas with different damaged blocks did not repair each other (partly open)
+# Replicas with different damaged blocks did not repair each other
 
 **Found by** an independent test of disk faults. One disk was replaced, and the other two replicas each had one flipped bit, in different blocks.
 The partition became unavailable, and `partition recover` refused. No answer was wrong.
@@ -27,7 +27,7 @@ A second test found that three idle replicas could fail in a fixed rotation, in 
 In virtual time, 70 of 72 runs over all orders of the damage had a repair within 3 minutes, without further reads.
 With damage that nobody can repair, 42 of 42 runs returned to service; 35 did before, and 40 without the follower's step.
 
-**Still open**, each with an expected failure:
+**Left open** by that fix:
 
 - A sender lists the keys of the part that it resumes, so it cannot pass its own damaged keys. Nobody can send a merged block that spans two adjacent damaged ones.
 - After a lost disk, reads of the damage can take each leader out of service before it has added the learner.
@@ -37,8 +37,7 @@ With damage that nobody can repair, 42 of 42 runs returned to service; 35 did be
 
 `salvage` of both survivors and an import into a new cluster restored all 15,000 records of the first test.
 
-**Tests:** `TestReopenedFollowerTakesOverTheRepairFromADamagedLeader`, `internal/server/damaged_replicas_test.go` and `internal/storage/snapshot_damage_test.go`.
-
 **Cost:** after a transient read error that no snapshot repairs, a replica reopens up to 8 s later, or 40 s after a failed transfer. It leads up to 3 s later, and without a quorum repairs a peer up to 40 s later.
-An independent test damaged the same block on all three replicas: one read then stopped the partition for 78 to 84 s, against 18 to 22 s before. The change stays, because the earlier code could rotate without end.
-`TestPartitionServesIntactKeysAfterAReadOfABlockThatIsDamagedOnEveryReplica` is the expected failure for that stop.
+An independent test damaged the same block on all three replicas: one read then stopped the partition for 78 to 84 s, against 18 to 22 s before.
+
+**Replaced:** [patches](block-patches.md) close those cases, and the delays and the early end of a segment are gone.

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
@@ -82,63 +82,48 @@ func (c *recoveryCluster) damageDifferentBlocks(options damageOptions) (values m
 func findDamagedKey(values map[string][]byte, nodeIndex int) string {
 	keys := slices.Collect(maps.Keys(values))
 	slices.SortFunc(keys, func(a, b string) int { return position.OfKey([]byte(a)).Compare(position.OfKey([]byte(b))) })
-	return keys[[]int{3, 1, 5, 7, 0}[nodeIndex]] // In this order, the first two senders do not complete a snapshot.
-}
-
-func (c *recoveryCluster) countRebuiltReplicas() (count int) {
-	for _, node := range c.Nodes {
-		if names, _ := node.Disk.List("/data/v1/store/set-aside"); len(names) > 0 { // The directory is absent until then.
-			count++
-		}
-	}
-	return count
+	return keys[[]int{3, 1, 5, 7, 0}[nodeIndex]]
 }
 
 // detectDamageByCheck makes every replica read its damaged block at the same time.
-func (c *recoveryCluster) detectDamageByCheck(map[string][]byte) {
+func (c *recoveryCluster) detectDamageByCheck() {
 	_, _ = c.Admin.CheckCluster(c.newTimeoutContext(3*time.Second), nil) // A damaged replica has no checksum.
 }
 
-// detectDamageByGets makes one leader after another read its damaged block.
-func (c *recoveryCluster) detectDamageByGets(values map[string][]byte) {
-	for index := range c.Nodes {
-		_, _ = c.Store.Get(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index))) // The partition loses its quorum.
+// requireRepair waits until a comparison finds replicaCount readable and equal replicas, and the status no problem.
+// It then verifies every record.
+func (c *recoveryCluster) requireRepair(values map[string][]byte, replicaCount int) {
+	c.WaitUntil("the replicas are repaired", func() bool {
+		report, err := c.Admin.CheckCluster(c.Context(), nil)
+		require.NoError(c, err)
+		require.Empty(c, report.Differences)
+		status := c.fetchStatus()
+		return len(report.Incomplete) == 0 && len(status.Partitions[0].Replicas) == replicaCount && len(status.Problems) == 0
+	})
+	count := 0
+	for record, err := range c.Store.Scan(c.Context(), kvclient.ScanOptions{}) {
+		require.NoError(c, err)
+		if expected, isLarge := values[string(record.Key)]; isLarge {
+			require.Equal(c, expected, record.Value)
+		}
+		count++
 	}
+	require.Equal(c, virtualcluster.RecordCount+largeRecordCount, count)
+	require.Positive(c, c.SumMetric("telwick_patches_installed_total"))
 }
 
-// waitForRebuiltReplicas scans until a scan succeeds and damagedCount replicas have been rebuilt.
-// It fails the test on a wrong answer, and returns an error after 10 minutes.
-func (c *recoveryCluster) waitForRebuiltReplicas(values map[string][]byte, damagedCount int) (err error) {
-	for deadline := time.Now().Add(10 * time.Minute); time.Now().Before(deadline); {
-		// Frequent scans could take each new leader out of service before it has sent a snapshot.
-		time.Sleep(90 * time.Second)
-		count := 0
-		for record, scanErr := range c.Store.Scan(c.newTimeoutContext(10*time.Second), kvclient.ScanOptions{}) {
-			if err = scanErr; err != nil {
-				break
-			}
-			if expected, isLarge := values[string(record.Key)]; isLarge {
-				require.Equal(c, expected, record.Value)
-			}
-			count++
-		}
-		if err == nil {
-			require.Equal(c, virtualcluster.RecordCount+largeRecordCount, count)
-			if c.countRebuiltReplicas() == damagedCount {
-				return nil
-			}
-			c.detectDamageByCheck(values) // A scan reads only the leader's blocks.
-		}
-	}
-	return errors.Join(fmt.Errorf("%d of %d replicas are rebuilt, although each block is intact on one", c.countRebuiltReplicas(), damagedCount), err)
-}
+func (c *recoveryCluster) countAlarms() int { return int(c.SumMetric("telwick_alarms")) }
 
-func TestReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
-	for replacesDisk, damagedCount := range map[bool]int{false: 3, true: 2} {
-		t.Run(fmt.Sprint("replacesDisk=", replacesDisk), func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				require.NoError(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{replacesDisk: replacesDisk}), damagedCount))
-			})
+func TestReplicasWithDifferentDamagedBlocksRepairEachOther(t *testing.T) {
+	for name, options := range map[string]damageOptions{
+		"values":                         {},
+		"values and a lost disk":         {replacesDisk: true},
+		"keys":                           {damagesKeys: true},
+		"keys and a lost disk":           {damagesKeys: true, replacesDisk: true},
+		"short purge-after, a lost disk": {hasShortPurge: true, replacesDisk: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireRepair(c.damageDifferentBlocks(options), 3) })
 		})
 	}
 }
@@ -148,54 +133,21 @@ func TestFiveReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 		t.Run(fmt.Sprint("damagedCount=", damagedCount), func(t *testing.T) {
 			runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 				require.NoError(c, c.Admin.ChangeReplicaCount(c.Context(), 5))
-				values := c.damageDifferentBlocks(damageOptions{intactCount: 5 - damagedCount})
-				c.detectDamageByCheck(values)
-				require.NoError(c, c.waitForRebuiltReplicas(values, damagedCount))
+				c.requireRepair(c.damageDifferentBlocks(damageOptions{intactCount: 5 - damagedCount}), 5)
+				require.EqualValues(c, damagedCount, c.SumMetric("telwick_patches_installed_total"))
 			})
 		})
 	}
-}
-
-func TestReplicasWithDifferentDamagedKeysRepairEachOther(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{damagesKeys: true, replacesDisk: true}), 2))
-	})
 }
 
 func TestIdleReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
-	for name, detectDamage := range map[string]func(*recoveryCluster, map[string][]byte){
-		"check": (*recoveryCluster).detectDamageByCheck, "gets": (*recoveryCluster).detectDamageByGets,
-	} {
-		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				values := c.damageDifferentBlocks(damageOptions{})
-				detectDamage(c, values)
-				time.Sleep(3 * time.Minute)
-				require.NotZero(c, c.countRebuiltReplicas())
-				require.NoError(c, c.waitForRebuiltReplicas(values, 3))
-			})
-		})
-	}
-}
-
-func TestReopenedDamagedReplicasAreReported(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.detectDamageByCheck(c.damageDifferentBlocks(damageOptions{damagesKeys: true}))
-		c.WaitUntil("the damage is reported", func() bool { return len(c.fetchStatus().Problems) > 0 })
-		var err error
-		for deadline := time.Now().Add(10 * time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Second) {
-			if len(c.fetchStatus().Problems) == 0 {
-				err = errors.New("the status shows no problem, although every replica is damaged")
-			}
-		}
-		require.Zero(c, c.countRebuiltReplicas())
-		knownissue.ExpectFailure(c, err)
-	})
-}
-
-func TestDamagedReplicasRepairEachOtherWithAShortPurgeAfter(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{hasShortPurge: true, replacesDisk: true}), 2))
+		values := c.damageDifferentBlocks(damageOptions{})
+		c.detectDamageByCheck()
+		time.Sleep(2 * time.Second)
+		require.EqualValues(c, 3, c.SumMetric("telwick_patches_installed_total"))
+		require.Zero(c, c.countAlarms())
+		c.requireRepair(values, 3)
 	})
 }
 
@@ -208,25 +160,114 @@ func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
 		defer cancel()
 		for index := range 2 {
 			readers.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-					_, _ = c.Store.Get(ctx, []byte(findDamagedKey(values, index))) // It fails while the partition has no quorum.
+				for key := findDamagedKey(values, index); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					if record, err := c.Store.Get(ctx, []byte(key)); ctx.Err() == nil && assert.NoError(c, err) {
+						assert.Equal(c, values[key], record.Value)
+					}
 				}
 			})
 		}
-		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(values, 2))
+		c.requireRepair(values, 3)
 	})
 }
 
-func TestPartitionServesIntactKeysAfterAReadOfABlockThatIsDamagedOnEveryReplica(t *testing.T) {
+// The patch is read at one log index and installed at a later one. The writes in between must survive.
+func TestPatchKeepsTheWritesToItsInterval(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{})
+		ctx, cancel := context.WithCancel(c.Context())
+		var writers sync.WaitGroup
+		var keys [3]string
+		var lastValues [3][]byte
+		for index := range keys {
+			keys[index] = findDamagedKey(values, index)
+			writers.Go(func() {
+				for count := 0; ctx.Err() == nil; count++ {
+					lastValues[index] = fmt.Append(nil, count)
+					_, err := c.Store.Put(c.Context(), []byte(keys[index]), lastValues[index])
+					assert.NoError(c, err)
+					time.Sleep(5 * time.Millisecond)
+				}
+			})
+		}
+		c.detectDamageByCheck()
+		time.Sleep(time.Second)
+		cancel()
+		writers.Wait()
+		for index, key := range keys {
+			values[key] = lastValues[index]
+		}
+		c.requireRepair(values, 3)
+	})
+}
+
+func TestDamageThatNoPeerCanRepairKeepsItsAlarm(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.damageDifferentBlocks(damageOptions{damagesSameBlock: true})
+		c.detectDamageByCheck()
+		for range 2 {
+			for range 12 {
+				time.Sleep(10 * time.Second)
+				require.Equal(c, 3, c.countAlarms())
+				require.NotEmpty(c, c.fetchStatus().Problems)
+			}
+			c.stopNodes(1, 2, 3)
+			c.startNodes(1, 2, 3)
+		}
+	})
+}
+
+func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true})
-		getIntactRecord := func() error {
-			_, err := c.Store.Get(c.newTimeoutContext(5*time.Second), []byte(findDamagedKey(values, 2)))
-			return err
+		lostKey := []byte(findDamagedKey(values, 0))
+		_, err := c.Store.Get(c.newTimeoutContext(10*time.Second), lostKey)
+		require.ErrorContains(c, err, "corrupt")
+		_, err = c.Store.Put(c.newTimeoutContext(10*time.Second), lostKey, nil, kvclient.IfAbsent())
+		require.ErrorContains(c, err, "must read damaged data")
+		for _, err = range c.Store.Scan(c.newTimeoutContext(10*time.Second), kvclient.ScanOptions{}) {
+			if err != nil {
+				break
+			}
 		}
-		require.NoError(c, getIntactRecord())
-		_, err := c.Store.Get(c.newTimeoutContext(10*time.Second), []byte(findDamagedKey(values, 0)))
+		require.Error(c, err, "the scan has skipped the damage")
+
+		delete(values, string(lostKey))
+		for key, expected := range values {
+			ctx, at := c.newTimeoutContext(time.Second), position.OfKey([]byte(key))
+			record, err := c.Store.Get(ctx, []byte(key))
+			require.NoError(c, err)
+			require.Equal(c, expected, record.Value)
+			page, err := c.Store.ReadPage(ctx, at, kvclient.ScanOptions{Interval: &position.Interval{Start: at, End: at.Successor()}})
+			require.NoError(c, err)
+			require.Len(c, page.Records, 1)
+			_, err = c.Store.Put(ctx, []byte(key), nil, kvclient.IfVersion(record.Version))
+			require.NoError(c, err)
+		}
+	})
+}
+
+func TestPartitionServesIntactKeysAfterAConditionReadsABlockThatIsDamagedOnEveryReplica(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, damagesKeys: true})
+		_, err := c.Store.Put(c.newTimeoutContext(10*time.Second), []byte(findDamagedKey(values, 0)), nil, kvclient.IfAbsent())
 		require.Error(c, err)
-		knownissue.ExpectFailure(c, getIntactRecord())
+		_, err = c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 2)))
+		knownissue.ExpectFailure(c, err)
+	})
+}
+
+func TestDeletedValueLeavesAFileWithABlockThatIsDamagedOnEveryReplica(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, hasShortPurge: true})
+		intactKey := findDamagedKey(values, 2)
+		require.NoError(c, c.Store.Delete(c.Context(), []byte(intactKey)))
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var violation error
+		if paths := virtualcluster.FindFilesWith(c.T, c.Nodes[0].Disk, blockDirectory, values[intactKey][:32]); len(paths) > 0 {
+			violation = fmt.Errorf("the deleted value outlasts purge-after in %v", paths)
+		}
+		knownissue.ExpectFailure(c, violation)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -71,16 +72,33 @@ func TestSystemRecordsOfAStoreWithoutMetadataAreNoLostWrites(t *testing.T) {
 	})
 }
 
+// damageTraceableValue flips a bit of the first value in a block file of node 3.
+func (c *recoveryCluster) damageTraceableValue() (node *virtualcluster.Node, values [][]byte) {
+	require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
+	node, values = c.Nodes[2], c.PutTraceableValues()
+	time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
+	synctest.Wait()
+	editFilesWith(c.T, node.Disk, blockDirectory, values[0], func(suffix []byte) { suffix[0] ^= 1 })
+	return node, values
+}
+
+func TestDeletedValueLeavesAPatchedReplicaWithinPurgeAfter(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		node, values := c.damageTraceableValue()
+		c.detectDamageByCheck()
+		c.WaitUntil("the replica is patched", func() bool { return c.SumMetric("telwick_patches_installed_total") > 0 })
+		values[0] = values[0][1:] // The damaged copy has this part too.
+		c.requireErasure(node, values)
+	})
+}
+
 func TestDeletedValueLeavesAQuarantinedReplicaWithinPurgeAfter(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		const quarantineDirectory = "/data/v1/store/set-aside"
-		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
-		node, values := c.Nodes[2], c.PutTraceableValues()
-		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
-		synctest.Wait()
-		editFilesWith(c.T, node.Disk, blockDirectory, values[0], func(suffix []byte) { suffix[0] ^= 1 })
-		_, err := c.Admin.CheckCluster(c.Context(), nil)
-		require.NoError(c, err)
+		node, values := c.damageTraceableValue()
+		// A replica that cannot apply an entry is rebuilt, not patched.
+		_, err := c.Store.Commit(c.Context(), []kvclient.Mutation{{Key: virtualcluster.FormatTraceableKey(0), Add: new(int64(1))}})
+		require.Error(c, err, "the value is no counter")
 		c.WaitUntil("the replica is quarantined", func() bool {
 			names, _ := node.Disk.List(quarantineDirectory) // It is absent at first.
 			return len(names) > 0

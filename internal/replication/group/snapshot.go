@@ -21,17 +21,6 @@ const (
 	splitGraceTicks = TicksPerSecond
 )
 
-// StartDelays count from the creation of a group.
-type StartDelays struct {
-	// CampaignTicks precede its first campaign. It still votes.
-	CampaignTicks uint64
-	// SnapshotTicks precede the first snapshot that it sends without being the leader.
-	SnapshotTicks uint64
-}
-
-// SetStartDelays must precede Start.
-func (g *Group) SetStartDelays(delays StartDelays) { g.delays = delays }
-
 // FindRequiredIndex returns the committed index that the replica must apply before it gives up its span for
 // newer, which follows splits, or 0. If the log holds one of splits, the replica may be half of the quorum of the
 // right side. Otherwise its records are retained for that side, so a running replica applies what it knows to be committed.
@@ -66,10 +55,8 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 	switch {
 	case member == nil:
 	case replicaID == g.leaderID:
-		g.missingLeaderID = replicaID
 		g.forgetLeader()
 	case !g.IsLeader() && (g.leaderID != raft.None || member.Role == pb.Role_ROLE_LEARNER):
-	case !g.IsLeader() && g.isSnapshotDelayed(replicaID):
 	case member.Role == pb.Role_ROLE_LEARNER && g.wouldLearnerStayFenced(replicaID):
 		g.move.recordFencedLearner()
 	default:
@@ -79,13 +66,6 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 			g.requestSnapshot(member)
 		}
 	}
-}
-
-// isSnapshotDelayed applies StartDelays.SnapshotTicks. A leader that has left service may have sent the recipient a snapshot
-// up to its own damage. This replica must then resume it, or each recipient could get the same sender forever.
-func (g *Group) isSnapshotDelayed(recipientID uint64) bool {
-	mayResume := g.missingLeaderID != raft.None && g.missingLeaderID != recipientID
-	return !mayResume && g.environment.Tick-g.startTick < g.delays.SnapshotTicks
 }
 
 // wouldLearnerStayFenced reports whether a snapshot is due whose recipient could not pass its fence.

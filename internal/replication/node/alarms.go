@@ -11,7 +11,7 @@ import (
 type alarmCause int
 
 const (
-	// causeCorruption ends when the replica is rebuilt, reopened or removed.
+	// causeCorruption ends when the replica is rebuilt or removed, or passes a verification.
 	causeCorruption alarmCause = iota
 	// causeDifference also ends with a comparison that leaves no difference.
 	causeDifference

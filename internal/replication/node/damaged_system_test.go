@@ -17,7 +17,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // damageValue flips a bit of value in the node's only block file.
@@ -33,6 +32,17 @@ func (c *testCluster) damageValue(nodeID uint64, value []byte) {
 	require.Positive(c.t, offset)
 	_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
 	require.NoError(c.t, errors.Join(err, file.Close()))
+}
+
+// markCorrupt takes the replicas that overlap span out of service, as damage that no patch repairs does.
+func (n *testNode) markCorrupt(span storage.Span, cause error) {
+	n.executor.post(func(l *loop) {
+		for _, r := range slices.Clone(l.replicas.ordered) {
+			if spansOverlap(r.group.Span(), span) {
+				l.lifecycle.markCorrupt(r, cause)
+			}
+		}
+	})
 }
 
 // rebuildFromDamagedReplicas quarantines node 3's replica of the system partition, after damaging a different
@@ -76,6 +86,6 @@ func TestSystemReplicaIsRebuiltBesideOneDamagedReplica(t *testing.T) {
 	}
 }
 
-func TestSystemReplicasWithDifferentDamagedValuesCompleteOneSnapshot(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) { knownissue.ExpectFailure(t, c.rebuildFromDamagedReplicas(1, 2)) })
+func TestSystemReplicaIsRebuiltFromReplicasWithDifferentDamagedValues(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) { require.NoError(t, c.rebuildFromDamagedReplicas(1, 2)) })
 }

@@ -23,14 +23,8 @@ const (
 	// or of a rebuilt partition, for a start that finds it in the store and not in the log.
 	inheritedSequenceName = "inherited_sequence"
 	// reopenTicks is how long a corrupt replica waits for a snapshot before it is tried again. The
-	// error may have been transient, and its peers may be corrupt too. Reads detect it again.
+	// error may have been transient, and its peers may be corrupt too.
 	reopenTicks = 20 * group.TicksPerSecond
-	// reopenStaggerTicks covers an election and the start of a snapshot.
-	reopenStaggerTicks = 4 * group.TicksPerSecond
-	// repeatedFailureTicks covers several rounds of reopening.
-	repeatedFailureTicks = 10 * reopenTicks
-	// maxReopenPostponements allows one failed transfer from each peer.
-	maxReopenPostponements = 2
 )
 
 // lifecycleManager creates, stops, replaces and deletes replicas.
@@ -51,7 +45,7 @@ func (m *lifecycleManager) loadReplicas() error {
 		m.loop.routes.local.MergeRoutes([]*pb.Route{{Partition: removal}})
 	}
 	for _, stored := range data.replicas {
-		if err := m.loadReplica(stored, group.StartDelays{}); err != nil {
+		if err := m.loadReplica(stored); err != nil {
 			return err
 		}
 	}
@@ -59,7 +53,7 @@ func (m *lifecycleManager) loadReplicas() error {
 }
 
 // loadReplica starts a replica from the store.
-func (m *lifecycleManager) loadReplica(stored storedReplica, delays group.StartDelays) error {
+func (m *lifecycleManager) loadReplica(stored storedReplica) error {
 	state, metadata := stored.state, stored.metadata
 	initial := m.findInheritedFence(state)
 	sequence, _ := binary.Uvarint(metadata[inheritedSequenceName]) // It is 0 if the metadata is absent.
@@ -70,11 +64,11 @@ func (m *lifecycleManager) loadReplica(stored storedReplica, delays group.StartD
 	if err != nil {
 		return err
 	}
-	r.group.SetStartDelays(delays)
 	if reason, isQuarantined := metadata[quarantineName]; isQuarantined {
 		m.takeOutOfService(r, stateQuarantined, string(reason))
 	} else {
 		m.startReplica(r)
+		m.loop.damage.resumeRepair(r, string(metadata[damageName]))
 	}
 	return nil
 }
@@ -161,6 +155,7 @@ func (m *lifecycleManager) finishSplit(left *replica, split group.Split) {
 		m.storeInheritedSequence(right, initial.GetCompleteSequence())
 	}
 	right.size = left.size
+	l.damage.inheritDamage(right, left)
 	if left.group.IsLeader() {
 		l.metrics.splits.Inc()
 		left.group.Logger().Info("partition split", "right_partition", right.group.PartitionID(), "position", leftSpan.Interval.End)
@@ -199,7 +194,9 @@ func (m *lifecycleManager) closeReplica(r *replica) {
 // takeOutOfService stops r. Unless it is contradicted, its peers then find it missing, and send a snapshot.
 func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
 	r.outOfServiceReason = reason
-	m.loop.metrics.corruptReplicas.Inc()
+	if r.damage.alarm == "" {
+		m.loop.metrics.corruptReplicas.Inc()
+	}
 	alarm := fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason)
 	if reason == contradictionReason {
 		alarm = formatForkAlarm(r.group.PartitionID())
@@ -212,27 +209,13 @@ func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reaso
 	m.stopReplica(r, next, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
 }
 
-// markCorrupt stops r. If it is reopened, its peers are probably damaged too. They must then take turns
-// to lead, because only a leader sends a learner its snapshot, and the next one resumes it.
+// markCorrupt stops r until a snapshot replaces it, or it reopens.
 func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
 	if !r.isRunning() {
 		return
 	}
-	// A snapshot for a peer would take r out of service again before that peer has reopened to form a quorum.
-	r.reopenDelays.SnapshotTicks = 2 * reopenTicks
-	if r.group.IsLeader() {
-		r.reopenDelays.CampaignTicks = 3 * group.TicksPerSecond
-	}
 	m.takeOutOfService(r, stateCorrupt, cause.Error())
-}
-
-// postponeReopening follows a transfer that has not replaced r, which may be nil. Its sender may have
-// left service at its own damage, so r waits until that sender has reopened to resume the staged prefix.
-func (m *lifecycleManager) postponeReopening(r *replica) {
-	if r != nil && r.state == stateCorrupt && r.failedTransferCount < maxReopenPostponements {
-		r.failedTransferCount++
-		r.minReopenTick = m.loop.environment.Tick + 2*reopenTicks
-	}
+	m.loop.damage.storeAlarm(r, fmt.Sprintf("the replica of partition %d has had a read error, and is not verified yet: %v", r.group.PartitionID(), cause))
 }
 
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.
@@ -276,7 +259,7 @@ func (m *lifecycleManager) reopenIfDue(r *replica) {
 	}
 	r.group.CheckMembership()
 	l.runEffects(r)
-	hasWaited := l.environment.Tick >= r.computeReopenTick()
+	hasWaited := l.environment.Tick >= r.stateTick+reopenTicks
 	if previous := r.state; previous == stateSuspended || (previous == stateCorrupt && hasWaited) {
 		r.setState(stateRepairing, l.environment.Tick)
 		r.apply.afterCommit(func(statemachine.Committed) { l.executor.spawn(func() { reloadReplica(l.shared, r, previous) }) })
@@ -295,7 +278,7 @@ func reloadReplica(s *shared, r *replica, previous replicaState) {
 		}
 		if err == nil {
 			l.lifecycle.closeReplica(r)
-			err = l.lifecycle.loadReplica(stored, r.reopenDelays)
+			err = l.lifecycle.loadReplica(stored)
 		}
 		if err != nil {
 			l.executor.fail(fmt.Errorf("reopen the replica of partition %d: %w", r.group.PartitionID(), err))

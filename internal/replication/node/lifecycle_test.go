@@ -10,7 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-func TestOnlyPermanentReadErrorsTakeAReplicaOutOfService(t *testing.T) {
+func TestOnlyPermanentReadErrorsCauseARepair(t *testing.T) {
 	for cause, expectedCount := range map[syscall.Errno]float64{syscall.ENOMEM: 0, syscall.EIO: 1} {
 		t.Run(cause.Error(), func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {
@@ -27,8 +27,10 @@ func TestOnlyPermanentReadErrorsTakeAReplicaOutOfService(t *testing.T) {
 				node.readError.Store(nil)
 				c.requireKeys(c.putKeys("key", 3), leaderID)
 				require.NotEmpty(t, c.getValue(leaderID, "{run}050"))
+				c.waitUntil("the alarm ends", func() bool { return len(node.ListAlarms()) == 0 })
 				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.corruptReplicas))
-				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.snapshotsInstalled))
+				repairCount := testutil.ToFloat64(node.metrics.patches) + testutil.ToFloat64(node.metrics.snapshotsInstalled)
+				require.Equal(t, expectedCount, min(repairCount, 1))
 			})
 		})
 	}

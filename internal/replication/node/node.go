@@ -162,6 +162,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.service.registerCutMethods(server)
 	snapshotTransfers{n.shared}.register(server)
 	checker.Register(server)
+	methodReadPatch.Handle(server, l.damage.patcher.readPatch)
 	wire.MethodSplit.Handle(server, splitter.split)
 	return n, nil
 }
@@ -199,7 +200,7 @@ func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
 	})
 }
 
-// ReportCorruption takes the replicas that overlap span out of service, so that they are rebuilt. It clears the rest of span.
+// ReportCorruption makes the replicas that overlap span verify and repair their data. It clears the rest of span.
 func (n *Node) ReportCorruption(span storage.Span, cause error) {
 	if span.Keyspace == storage.KeyspaceData {
 		n.unowned.requestClear(span.Interval)
@@ -207,7 +208,7 @@ func (n *Node) ReportCorruption(span storage.Span, cause error) {
 	n.executor.post(func(l *loop) {
 		l.sweeps.add(func(r *replica) {
 			if spansOverlap(r.group.Span(), span) {
-				l.lifecycle.markCorrupt(r, cause)
+				l.damage.handleReadError(r, cause)
 			}
 		}, nil)
 	})

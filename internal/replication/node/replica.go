@@ -20,7 +20,7 @@ const (
 	stateRunning replicaState = "running"
 	// stateSuspended follows a temporary error while applying. The replica is reopened within seconds.
 	stateSuspended replicaState = "suspended"
-	// stateCorrupt follows any other storage error. The replica waits for a snapshot, and is reopened if none comes.
+	// stateCorrupt follows any other error while applying, or damage that no patch repairs. The replica waits for a snapshot, and is reopened if none comes.
 	stateCorrupt replicaState = "corrupt"
 	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it. See also isContradicted.
 	stateQuarantined replicaState = "quarantined"
@@ -52,6 +52,7 @@ type replica struct {
 	startBarrier startBarrier
 	recoveryAge  recoveryAge
 	tableDemand  tableDemand
+	damage       damageState
 
 	// state changes only in setState, at stateTick.
 	state            replicaState
@@ -63,11 +64,6 @@ type replica struct {
 	outOfServiceReason string
 	// reopenTick is when the replica replaced a corrupt one on the same data, or 0.
 	reopenTick uint64
-	// minReopenTick is when a corrupt replica may reopen, before its stagger. failedTransferCount bounds its postponements.
-	minReopenTick       uint64
-	failedTransferCount int
-	// reopenDelays are for the replica that reopens the same data.
-	reopenDelays group.StartDelays
 	// copyRetryTick is the first tick at which a snapshot is accepted after the data could not be quarantined.
 	copyRetryTick uint64
 
@@ -104,17 +100,6 @@ func (r *replica) isOutOfService() bool {
 func (r *replica) hasPermanentDamage() bool {
 	hasFailedAgain := r.state == stateCorrupt && r.reopenTick != 0 && r.stateTick-r.reopenTick < reopenTicks
 	return r.state == stateQuarantined || hasFailedAgain
-}
-
-// computeReopenTick returns when the corrupt replica reopens. Voters that fail together take turns, so that two can send
-// the third a snapshot. If they fail again soon, they may be unable to repair each other, and reopen together to serve.
-func (r *replica) computeReopenTick() uint64 {
-	tick := max(r.stateTick+reopenTicks, r.minReopenTick)
-	if r.reopenTick != 0 && r.stateTick-r.reopenTick < repeatedFailureTicks {
-		return tick
-	}
-	voterIndex := slices.IndexFunc(r.group.Descriptor().ListVoters(), func(voter *pb.Member) bool { return voter.ReplicaId == r.group.ReplicaID() })
-	return tick + uint64(max(voterIndex, 0))*reopenStaggerTicks
 }
 
 // isReplaceable reports whether a replacement or the deletion of the replica's data may begin.

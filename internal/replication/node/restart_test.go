@@ -134,7 +134,7 @@ func rebuildFromLaggingPeer(c *testCluster, slowPoint testhook.Point) {
 			time.Sleep(10 * time.Second)
 		}
 	}))
-	c.nodes[corruptID].ReportCorruption(statemachine.GetSpan(split.Left.Partition), errors.New("checksum mismatch"))
+	c.nodes[corruptID].markCorrupt(statemachine.GetSpan(split.Left.Partition), errors.New("checksum mismatch"))
 	c.network.ResetConnections(formatHost(laggingID))
 	c.network.Heal()
 	c.waitUntil("the snapshot is being installed", hasReachedPoint.Load)

@@ -95,7 +95,6 @@ func (t snapshotTransfers) ReleaseSpan(partitionID uint64, incrementErr error) {
 		delete(l.replicas.incoming, partitionID)
 		delete(l.snapshots.reservedSizes, partitionID)
 		delete(l.snapshots.bases.offered, partitionID)
-		l.lifecycle.postponeReopening(l.replicas.find(partitionID))
 	})
 }
 

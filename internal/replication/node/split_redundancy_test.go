@@ -42,7 +42,7 @@ func (c *testCluster) commitSplit() unappliedSplit {
 func TestReadErrorJustBeforeASplitAndLossOfTheLeaderLoseNoKey(t *testing.T) {
 	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		s := c.commitSplit()
-		c.nodes[s.holderID].ReportCorruption(wholeSpan, errors.New("input/output error"))
+		c.nodes[s.holderID].markCorrupt(wholeSpan, errors.New("input/output error"))
 		// The leader offers the left side at once, and the right side only after a second.
 		time.Sleep(700 * time.Millisecond)
 		c.crashNode(s.leaderID)
@@ -57,11 +57,11 @@ func TestReplicaThatFailsAgainBeforeASplitIsRebuilt(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		s := c.commitSplit()
 		holder := c.nodes[s.holderID]
-		holder.ReportCorruption(wholeSpan, errors.New("checksum mismatch"))
+		holder.markCorrupt(wholeSpan, errors.New("checksum mismatch"))
 		c.isolateNode(s.holderID)
 		time.Sleep(25 * time.Second)
 		require.Len(t, holder.ListReplicas(), 1, "the reopened replica")
-		holder.ReportCorruption(wholeSpan, errors.New("checksum mismatch"))
+		holder.markCorrupt(wholeSpan, errors.New("checksum mismatch"))
 		c.network.ResetConnections(formatHost(s.holderID))
 		c.network.Heal()
 		time.Sleep(10 * time.Second)
@@ -126,7 +126,7 @@ func TestReplicaThatIsRemovedBeforeItAppliesASplitKeepsTheRightSide(t *testing.T
 			})
 		},
 		"directory after a read error": func(c *testCluster, holder *testNode) {
-			holder.ReportCorruption(wholeSpan, errors.New("input/output error"))
+			holder.markCorrupt(wholeSpan, errors.New("input/output error"))
 			c.directoryRoute.Store(c.waitForLeader(firstPartitionID))
 		},
 	} {
@@ -150,9 +150,9 @@ func TestRemovedReplicaThatFailsAgainBeforeASplitIsDeleted(t *testing.T) {
 		c.removeHolderAndLoseLeader(s)
 		c.directoryRoute.Store(c.waitForLeader(firstPartitionID))
 		holder := c.nodes[s.holderID]
-		holder.ReportCorruption(wholeSpan, errors.New("checksum mismatch"))
+		holder.markCorrupt(wholeSpan, errors.New("checksum mismatch"))
 		time.Sleep(25 * time.Second)
-		holder.ReportCorruption(wholeSpan, errors.New("checksum mismatch"))
+		holder.markCorrupt(wholeSpan, errors.New("checksum mismatch"))
 		c.network.ResetConnections(formatHost(s.holderID))
 		c.network.Heal()
 		c.waitForRemoval(s.holderID)

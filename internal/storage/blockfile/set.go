@@ -146,3 +146,9 @@ func (s *Set) GetLastNumber() uint64 {
 	defer s.mutex.Unlock()
 	return s.lastNumber
 }
+
+// CheckExists returns an error that wraps os.ErrNotExist if something else has deleted file.
+func (s *Set) CheckExists(file *File) error {
+	_, err := s.fs.Stat(file.Path())
+	return err
+}
