@@ -35,10 +35,14 @@ The term of that entry guards against another history. The segment table already
 ## Results
 
 In virtual time, three replicas with different damaged blocks are repaired within 2 s of a `cluster check`. Before, 70 of 72 runs had a first repair within 3 minutes.
-Forty seeds with `-faults 'read errors|corrupt|^crash$|partition|slow step'` installed 29 patches, and passed. The speed of patching whole missing files was not measured.
+Forty seeds with `-faults 'read errors|corrupt|^crash$|partition|slow step'` installed 29 patches, and passed.
+
+One run on three processes and four cores had 300,000 records of 600 bytes, a writer and a scanner. After two random overwrites in each large block file of every node, a check was clean within 1.8 s, with 34 patches and no snapshot.
+All block files of one node were then deleted, and a check 4.5 s later was clean, after 71 more patches. No call failed, and all 39 scans were whole. The slowest write took 36 ms. Gigabytes of missing files were not measured.
 
 ## Still open
 
-- A write that is the first to read a block that is damaged everywhere is committed, and no replica can apply it. Skipping it would need all replicas to agree that none can.
-- A file with such a block is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
+- A write that is the first to read a damaged block is already committed, so its replica stops, and falls behind. Its peers can then use no patch from it, because they cannot tell whether their file precedes its last entry.
+  If that happens to all but one, and that one is damaged too, nobody is repaired. A log index in each file's summary would lift this. If the same block is damaged everywhere, all replicas would also have to agree to skip the write.
+- A file with a block that no replica can read is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
 - At feature level 1 a peer may not serve patches, so the replica is rebuilt, and replicas that are all damaged no longer repair each other until the level rises.

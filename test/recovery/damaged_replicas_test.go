@@ -247,14 +247,22 @@ func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
 	})
 }
 
-func TestPartitionServesIntactKeysAfterAConditionReadsABlockThatIsDamagedOnEveryReplica(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, damagesKeys: true})
-		_, err := c.Store.Put(c.newTimeoutContext(10*time.Second), []byte(findDamagedKey(values, 0)), nil, kvclient.IfAbsent())
-		require.Error(c, err)
-		_, err = c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 2)))
-		knownissue.ExpectFailure(c, err)
-	})
+func TestPartitionServesIntactKeysAfterConditionsReadTheDamageOfEveryReplica(t *testing.T) {
+	for _, damagesSameBlock := range []bool{false, true} {
+		t.Run(fmt.Sprint("damagesSameBlock=", damagesSameBlock), func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: damagesSameBlock, damagesKeys: true})
+				for index := range c.Nodes {
+					// The condition fails, or the partition has stopped.
+					_, err := c.Store.Put(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index)), nil, kvclient.IfAbsent())
+					require.Error(c, err)
+				}
+				time.Sleep(3 * time.Minute)
+				_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 3)))
+				knownissue.ExpectFailure(c, err)
+			})
+		})
+	}
 }
 
 func TestDeletedValueLeavesAFileWithABlockThatIsDamagedOnEveryReplica(t *testing.T) {
