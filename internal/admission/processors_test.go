@@ -58,6 +58,7 @@ func TestSchedulerChangesAndRestoresTheProcessorCount(t *testing.T) {
 	waitForCount := func(expected int) {
 		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == expected }, time.Minute, time.Millisecond)
 		require.Equal(t, expected == 1, scheduler.timeSlicer.processors.isLimited())
+		require.Equal(t, expected > 1, scheduler.HasSeveralProcessors())
 	}
 	scheduler.processors.setLimited(true)
 	waitForCount(1)

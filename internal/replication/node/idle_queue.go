@@ -42,10 +42,14 @@ func (l *loop) runIdleWork() {
 			continue
 		}
 		hasCommitted = !r.apply.isOnWorker && r.apply.applier.GetPendingSize() >= maxPendingBatchSize
-		if hasCommitted {
-			r.apply.needsCommit = true
-		} else {
+		switch {
+		case !hasCommitted:
 			r.group.RequestApply()
+		case l.config.Scheduler.HasSeveralProcessors():
+			// On a busy node, acknowledgements still arrive in the second half of a cycle.
+			l.applies.commitOnWorker(r)
+		default:
+			r.apply.needsCommit = true
 		}
 		l.runEffects(r)
 	}
