@@ -34,7 +34,7 @@ It now is one flat filter of whole keys for each replica. These are the servers'
 | Of tags, in each chunk | 1.17 | 1.34 | 2.34 |
 | Of keys, flat | 1.04 | 1.11 | 1.29 |
 
-Those runs were noisy. [Performance](../docs/performance.md#legal-holds) has the figures of an idle machine.
+Those runs were noisy: the load average was 17 to 50.
 
 ## Jobs
 
