@@ -14,3 +14,16 @@ Through HTTP or gRPC, a node decodes each block, encodes the records again and u
 | Fair shares on the nodes | One job for the whole gateway | One for each connection, which would outweigh jobs of the Go client |
 | TLS | None on loopback, and a node certificate elsewhere | Always: a job's host has only a client certificate, which cannot serve |
 
+## Measurements
+
+All were on busy hosts. Cells are thousands of records per server CPU-second, and the worst node's write p99.
+
+| Run | Go client | Gateway |
+| --- | --- | --- |
+| 4 paced jobs without writes, on 4 shared CPUs | 2,341; 1,688 | 1,690; 1,637 |
+| 8 unpaced jobs there, at 4.1 and 1.5 million records/s | 4,321 | 2,887 |
+| `night` there for 15 s, where the gateway's jobs exceeded their rate by a third | 511, 6.5 ms | 581, 7.9 ms |
+| `night` on 32 vCPUs that waited 23 to 394 s a run for their host | 266, 7.7 ms; 161, 42 ms; 185, 19 ms | 81, 84 ms; 141, 84 ms; 98, 99 ms |
+
+The gateway's jobs then had 8 workers and 128 segments, so their pages held 2,450 records against 3,270. Paced ones now have 2 workers, as the Go client does; that is not measured yet.
+A slow reader also bears more of the nodes' idle CPU: 0.05 cores are 0.6 µs for each record of a Python client.
