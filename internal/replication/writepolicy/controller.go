@@ -28,10 +28,6 @@ const (
 	// then waits in the link's queue, which the leader's latencies do not show.
 	busyLinkShare = 0.5
 	linkDecayTime = time.Second
-	// The period is the shortest for up to maxDisturbanceDuration after a disturbance. A large value occupies three links
-	// of 1 Gbit/s for slowWriteShare of durationPerLargeByte for each of its bytes.
-	maxDisturbanceDuration = 4 * time.Second
-	durationPerLargeByte   = 2400 * time.Nanosecond
 )
 
 // These rates are the bytes per second of the bulk writes that one node leads.
@@ -76,8 +72,6 @@ type Controller struct {
 	baseLatency time.Duration
 	// writeTime is that of the last small write, and bulkTime when a bulk write last waited.
 	writeTime, bulkTime time.Time
-	// disturbanceEndTime ends the effect of ObserveLargeValue and ObservePeerChange.
-	disturbanceEndTime time.Time
 	// recentSendWaitTime decays over linkDecayTime, and was updated at decisionTime.
 	recentSendWaitTime time.Duration
 	decisionTime       time.Time
@@ -111,18 +105,6 @@ func (c *Controller) ObserveWrite(now time.Time, latency, holdTime time.Duration
 	}
 }
 
-// ObserveLargeValue takes a value that is sent to the followers. It delays requests and replies in the links' queues,
-// which the leader's latencies do not show.
-func (c *Controller) ObserveLargeValue(now time.Time, size int) {
-	remaining := max(c.disturbanceEndTime.Sub(now), 0) + time.Duration(size)*durationPerLargeByte
-	c.disturbanceEndTime = now.Add(min(remaining, maxDisturbanceDuration))
-}
-
-// ObservePeerChange takes the failure or the return of a peer. Its clients then connect to other nodes, and replicas catch up.
-func (c *Controller) ObservePeerChange(now time.Time) {
-	c.disturbanceEndTime = now.Add(maxDisturbanceDuration)
-}
-
 func (c *Controller) getSlowLatency(targetShare float64) time.Duration {
 	return max(scale(cmp.Or(c.load.Target, DefaultTarget), targetShare), slowLatencyFactor*c.baseLatency)
 }
@@ -135,9 +117,9 @@ func (c *Controller) ComputeDecision(now time.Time, load Load) Decision {
 	if load.HasWaitingBulkWrites {
 		c.bulkTime = now
 	}
-	needsShortest := now.Sub(c.bulkTime) < bulkLoadDuration || now.Before(c.disturbanceEndTime)
-	decision := Decision{CyclePeriod: c.period.selectPeriod(load.Target, now.Sub(c.writeTime), needsShortest), BulkBytesPerSecond: c.bulkRate}
-	decision.HasSpareLatency = load.Target > 0 && !needsShortest && !c.period.isShortest()
+	hasBulkLoad := now.Sub(c.bulkTime) < bulkLoadDuration
+	decision := Decision{CyclePeriod: c.period.selectPeriod(load.Target, now.Sub(c.writeTime), hasBulkLoad), BulkBytesPerSecond: c.bulkRate}
+	decision.HasSpareLatency = load.Target > 0 && !hasBulkLoad && !c.period.isShortest()
 	switch {
 	case now.Sub(c.writeTime) >= historyDuration:
 		decision.BulkBytesPerSecond = maxBulkRate

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 // queueModel is one leader with Poisson arrivals. It proposes once a cycle, its disk runs one sync at a time, and
@@ -155,33 +154,4 @@ func TestTailOfTheCommitsShortensTheCycleButAStallDoesNot(t *testing.T) {
 	assert.Less(t, model.run().p99, scale(DefaultTarget, cycleShare))
 	model.tailShare, model.tailTime = 0.0005, 100*time.Millisecond
 	assert.InEpsilon(t, undisturbed.syncsPerWrite, model.run().syncsPerWrite, 0.05)
-}
-
-func TestDisturbanceShortensTheCycleForABoundedTime(t *testing.T) {
-	controller, now, load := NewController(), time.Unix(1e9, 0), Load{Target: DefaultTarget}
-	runWrites := func(duration time.Duration) time.Duration {
-		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(time.Millisecond) {
-			controller.ObserveWrite(now, 2*time.Millisecond, 0)
-			controller.ComputeDecision(now, load)
-		}
-		return controller.ComputeDecision(now, load).CyclePeriod
-	}
-	longest := runWrites(time.Second)
-	require.Positive(t, longest)
-	for name, test := range map[string]struct {
-		disturb  func()
-		expected time.Duration
-	}{
-		"a peer fails":       {func() { controller.ObservePeerChange(now) }, 4 * time.Second},
-		"a value of 128 KiB": {func() { controller.ObserveLargeValue(now, 128<<10) }, 300 * time.Millisecond},
-		"100 values of 1 MiB": {func() {
-			for range 100 {
-				controller.ObserveLargeValue(now, 1<<20)
-			}
-		}, 4 * time.Second},
-	} {
-		test.disturb()
-		assert.Equal(t, longest/2, runWrites(test.expected*9/10), name)
-		assert.Equal(t, longest, runWrites(test.expected*2/10), name)
-	}
 }

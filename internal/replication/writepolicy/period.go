@@ -29,7 +29,7 @@ const (
 
 // periodSelector chooses the period of a node's cycle, by the latencies that each would have given the recent writes.
 type periodSelector struct {
-	// period is the last result of selectPeriod, and index its element of periodShares without needsShortest.
+	// period is the last result of selectPeriod, and index its element of periodShares without a bulk load.
 	period time.Duration
 	index  int
 	// slowCounts has an element for each of periodShares.
@@ -65,7 +65,7 @@ func (s *periodSelector) observeLatency(elapsed, latency, holdTime, target, limi
 }
 
 // selectPeriod returns 0 if writes are too rare to share a cycle, or come from one caller who waits for each.
-func (s *periodSelector) selectPeriod(target, idleTime time.Duration, needsShortest bool) time.Duration {
+func (s *periodSelector) selectPeriod(target, idleTime time.Duration, hasBulkLoad bool) time.Duration {
 	getSlowShare := func(index int) float64 { return s.slowCounts[index] / (s.writeCount + priorWriteCount) }
 	switch {
 	case !s.isShortest() && getSlowShare(s.index) > slowWriteShare:
@@ -76,7 +76,7 @@ func (s *periodSelector) selectPeriod(target, idleTime time.Duration, needsShort
 	switch {
 	case s.overlapShare < minOverlapShare || idleTime >= idleDuration:
 		s.period = 0
-	case needsShortest:
+	case hasBulkLoad:
 		s.period = scale(target, periodShares[len(periodShares)-1])
 	default:
 		s.period = scale(target, periodShares[s.index])
