@@ -40,3 +40,11 @@ I had calculated 7% for the longer period, and it gained nothing.
 
 A fault now clears 2 MiB at once. In one of two quiet runs of `dense`, rounds with a page fault took 6 ms a second instead of 1, on a fresh guest whose host had yet to back that memory.
 A machine with fragmented memory, where a fault can wait for compaction, was not measured.
+
+## Memory and failover
+
+`BenchmarkMemoryUnderOverload`, with the release build in cgroups of 256 MiB, peaked at 183 to 240 MiB over its 21 loads, and no node was killed. With small pages, 19 of those loads peaked at 175 to 236.
+
+One of three nodes was killed beside 2,000 writes/s a node and unpaced jobs, with `--memory 1GiB`. In one run each on 4 shared CPUs, the worst node's p99 went from 25.5 to 10.3 ms, and its p99.9 from 85 to 30.
+
+The first version derived a negative size from an invalid `--memory`, and panicked before the flag was refused.

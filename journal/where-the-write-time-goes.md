@@ -31,7 +31,7 @@ With 256 writes in flight and TLS, a write takes 39; 37; 37 µs, against 62; 53;
 | After a split, each client's refused write and its retry both waited for a cycle | 0.4 to 0.5% of night's writes were slow outside the leader, at a p99 of 10.1; 10.2; 9.9 ms | A retry bypasses the cycle. With the adaptive period, 8.5; 8.1; 8.4 |
 | The load generator had three CPUs | Its own delay in dense had a p99 of 2 to 7 ms, and 0.5 to 0.8 with eight | Earlier p99s of dense are invalid |
 | A log sync of over 3 ms | It overlapped half of the slow writes in traces of scans and dense | See below |
-| Long rounds of the loop in dense, beside flushes and collections | Rounds over 1 ms take 13 to 17% of the time, and overlap 54 to 81% of the slow writes | **Open** |
+| Long rounds of the loop in dense, beside flushes and collections | Rounds over 1 ms take 13 to 17% of the time, and overlap 54 to 81% of the slow writes | Partly wrong; see [below](#the-tail-of-dense) |
 
 The disk's interrupts go to a CPU of the jobs. I guessed that the kernel thread which finishes a write of `io_uring` waits there, and tested that at `84573707`:
 
@@ -42,7 +42,63 @@ The disk's interrupts go to a CPU of the jobs. I guessed that the kernel thread 
 | The sync thread writes instead of `io_uring` | 8.4; 8.1; 8.3 | Under 0.04 | 13.7; 10.1; 9.9 |
 
 So the ring adds a few slow syncs, but too few to explain the miss. Scans had fallen from about 11 ms before this test, by spaced steps and a shorter period on a busy link, and dense misses without the ring too.
-The figure for dense in the manual is that of the second row. Without the ring it gave 158; 157; 156 thousand records per CPU-second against 165; 152; 165, and 60 writes of its first run failed or were still unsent, which I did not examine.
+The figure for dense in the manual is that of the second row. Without the ring it gave 158; 157; 156 thousand records per CPU-second against 165; 152; 165.
+
+### The tail of dense
+
+With [huge pages](huge-pages.md), I timed each round of the loop. In two runs with 0.4% stolen, rounds over 2 ms took 0.7 and 1.0% of the time, and collections at most 0.04%. Most of the rest was off the CPU or in page faults.
+The larger cause is the ordinary round: the loop is 44 to 47% busy, so a write takes 3 ms beyond its wait for the cycle, and acknowledgements arrive in the half that was meant to be idle.
+
+Whole runs vary too much to rank small changes. So a prototype switched all nodes among 12 variants every 400 ms, in two runs of 75 s at a period of 2.5 ms. Latencies are the leader's.
+
+| Variant | Mean latency in the median period, ms | Writes over 7 ms, % | Verdict |
+| --- | --- | --- | --- |
+| Unchanged | 3.93; 3.41 | 9.8; 2.9 | |
+| Range of five without a clear effect: later hedges, no wait for a peer's append, another way to wake the loop, always the ring, never the ring | 3.76 to 3.93; 3.46 to 3.76 | 4.1 to 8.2; 2.9 to 4.2 | They show the noise |
+| **Background work yields every 80 µs instead of 200** | 3.52; 3.40 | 2.5; 2.4 | Kept on several processors |
+| **A worker commits to the store** | 3.57; 3.39 | 2.7; 2.6 | Kept on several processors, for commits in the idle half |
+| Only followers' commits | 3.62; 3.51 | 5.1; 2.7 | |
+| A send window of one packet instead of two | 3.51; 3.33 | 3.4; 1.5 | Not kept. By reasoning, the window would then limit the rate that it measures, and shrink further |
+| A period of 1.6 ms | 3.35; 3.44 | 1.9; 3.5 | A tenth more CPU |
+| A period of 3.3 ms | 3.94; 3.80 | 4.5; 4.4 | |
+
+The loop on a locked thread with a third processor gave 133 and 136 thousand records per CPU-second, at 11 and 4% stolen, so those runs decide nothing. On one processor the node reached a fifth of the usual records per CPU-second.
+
+**The "failed or unsent" writes.** Two earlier runs had 83 and 60. The load generator had ten schedules, each of which sleeps in a system call with a processor, and only eight processors. When it was over 10 ms late at the end of a phase, it counted the rest as unsent.
+With that generator, one of four short runs had 372 unsent writes, and none that was rejected or had an unknown outcome. With `bc22fb65`, which adds a processor for each schedule, 14 runs had none of any kind. The reports of the two runs were not kept, so this is their likely cause, and no proof.
+
+### Failures and large values
+
+These runs add flags to `scans`, for 12 to 15 s. A trace of each slow write and each dial found one defect. After a disk's replacement, every client repeated a TLS handshake with the new node once a second, for the ID of the former one.
+Its first write there then took 22 ms, for a lookup and a backoff. It now connects to the successor and reads its directory.
+
+| Scenario | Flags | Worst node's p99, ms | With the shortest period for up to 4 s after a large value, a failure or a return (`7bd14a5a`) |
+| --- | --- | --- | --- |
+| Values of 1 MiB | `--large-value-share 0.005` | 10.0; 9.2 | 9.0; 9.2 |
+| A node is killed and returns | `--write-rate 6000 --server-argument=--memory=1GiB --faults kill --max-faults 1 --fault-interval 2s` | 11.2; 12.7 | 13.7; 13.8 |
+| Repair | `--faults empty-disk --max-faults 1 --fault-interval 2s` | | 12.9 |
+
+I had expected 2.4 ms from that rule, but the median did not move, so the period was mostly short already. It was removed. After the kill, 0.5 to 0.7% of the writes are slow by a sync, and as many by a follower, while two one-core nodes do the work of three.
+
+## What remains
+
+`perf record -e cpu-clock -g` for 10 s, before huge pages in `night` and with them in the others, on 4 CPUs of a shared Xeon guest whose speed varied by half. So compare shares only within a column.
+The last column is one two-core node at 3,500 writes/s, with 20 scanned records for each write.
+
+| Share of the servers' time, % | night | production, on 3 nodes | dense |
+| --- | --- | --- | --- |
+| The loop: reading clients, and sending replies and messages | 14 | 6 | 16 |
+| The loop: Raft, groups, applies, commits and ticks | 29 | 16 | 30 |
+| Reading peers | 7 | 5 | 6 |
+| Writing the log | 7 | 4 | 3 |
+| The scheduler, the poller and the runtime's monitor | 11 | 8 | 10 |
+| Building pages | 5 | 20 | 5 |
+| Sending pages, of which AES-GCM | 12; 4 | 24; 7 | 4; 1 |
+| Rewrites, flushes and compactions | 4 | 2 | 17 |
+| Gets, handshakes, collection and the rest | 11 | 15 | 9 |
+
+etcd raft with its allocations is 7% of `night`, and all allocation 5%. No change that I found would gain over 2%, except a record layer and a cipher of our own: about 4% of `night` and 8% of `production`, by the profile.
+The [two copies within TLS](page-floor.md#the-copies-stay) are 1.3 and 2.4% of those. A longer period and a profile-guided build [gained nothing](huge-pages.md).
 
 ## Earlier figures
 
