@@ -32,7 +32,8 @@ A range tombstone would be immediate, but bypasses holds, change scans and the l
 
 The first version called `Batch`, and took 9.8 s for 600,001 keys on an idle cluster, but 2.7 s beside users. A page of photo records has under 128 KiB of keys,
 so its batch counted as a user's write, and the leader slowed the larger batches for it. With every batch as bulk work, two runs took 5.6 and 5.7 s, and 2.3 and 3.2 s beside users.
-The idle case directly follows the benchmark's load; why it is still the slower one was not examined. At the least rate of bulk work, 2 MiB/s, the 23 MB of keys would take 11 s (calculated).
+Those runs were on 4 shared Xeon vCPUs. On [a machine with slower writes](../docs/performance.md#the-photo-service), where users' p99 is near the target without any other work, one of three deletions beside them took 23 s.
+At the least rate of bulk work, 2 MiB/s, the 23 MB of keys would take 11 s (calculated). The store's backlog from the preceding load lowers that rate, and may be the cause. That was not examined, nor why the idle case takes 6 s.
 
 ## A start key
 
