@@ -64,6 +64,8 @@ The three-voter scenarios with five voters did not end within 40 s each. Three r
 | The write and the restore are a prefix | 169,060 states |
 | In scenarios with exclusions, only the two nodes that are later down get entries | From over 30 s to 72,814 states |
 
+With `-deep`, an old disk and two elections take 73 million states. A clone during two exclusions did not end within 20 minutes, and is left to the simulation.
+
 Two hand-made mutations tested them. Letting an excluded voter confirm the end of an exclusion was found. Letting any quorum answer beside one excluded voter was not found at first:
 with five nodes the proof needs every witness, so the silent leader is awaited anyway. A scenario of six nodes finds it.
 

@@ -76,8 +76,6 @@ var fiveVoterScenarios = []scenario{
 		prefix: []step{{kind: stepPropose}}, budget: budget{writes: 1, restores: 1, lateElections: 1}},
 	{name: "old disk of five voters with two elections", zones: "-----", voterCount: 5, isDeep: true,
 		prefix: listRounds(4, kindWrite, 1, 0), budget: budget{writes: 1, restores: 1, elections: 1, lateElections: 1}},
-	{name: "clone of one of five voters during two exclusions", zones: "------", voterCount: 5, isDeep: true,
-		prefix: []step{proposeOnNode5, excludeNodes4And5, copyNode1, {kind: stepClone}}, budget: budget{writes: 1, copies: 1, clones: 1, exclusions: 1, lateElections: 1}},
 	{name: "clone of one of five voters", zones: "-----", voterCount: 5, isDeep: true,
 		prefix: append(slices.Clip(commitOnNode5), step{kind: stepClone}), budget: budget{writes: 1, clones: 1, lateElections: 1}},
 	{name: "outages of five voters in three zones with two exclusions", zones: "abcabc", voterCount: 5, checksOutages: true, isDeep: true,
