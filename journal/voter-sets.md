@@ -50,3 +50,7 @@ Of 600 random clusters with steady, uneven scan rates, 92 never settled under th
 
 Among 1,000 nodes with 6,000 scattered partitions, a settled plan takes 2.9 ms, and 3.3 ms with the search. With five voters it takes 5.4 and 24 ms. The controller searches once a minute, and every 5 s while that finds something.
 
+## On processes
+
+The same code ran with each placement, alternately, on 12 processes that shared 4 saturated vCPUs: `night` with `--nodes 12 --cores-per-node 0 --jobs 0 --read-rate 0 --write-rate 6000`.
+[The ring sent a quarter fewer packets](../docs/performance.md#placement). It took 8 to 9% less CPU in two pairs, and 24% more in the third, whose writes stalled for 1.5 s. Such a host cannot settle the CPU gain.
