@@ -17,7 +17,10 @@ var (
 	// An empty value disables HTTP, or starts a loop over pages.
 	flagsThatMayBeEmpty = []string{"http-listen", "token"}
 	// A repeated flag keeps only its last value, which here would silently drop an input or a selection.
-	singleUseFlags = []string{"base", "baseline", "cluster-id", "end", "exclude", "from", "holds", "if-version", "keep", "key", "prefix", "resume", "segment", "start-key", "to-cluster-id", "token"}
+	singleUseFlags = []string{
+		"base", "baseline", "cluster-id", "contains", "end", "exclude", "from", "holds", "if-version", "keep", "key", "prefix",
+		"resume", "segment", "start-key", "to-cluster-id", "token", "zone",
+	}
 	localPathFlags = []string{"certs-dir", "checkpoint", "data-dir", "report", "to-certs-dir"}
 )
 

@@ -141,6 +141,8 @@ func TestCLIReadsEveryArgumentAsWritten(t *testing.T) {
 		"delete a --if-version 1 --if-version 2": "only once", "scan --token= --token " + token: "only once", "put a b --if-version=": "empty",
 		"get a --cluster-id=": "empty", "get a --endpoints :1": "no host", "get a --endpoints user@127.0.0.1:1": "HOST:PORT",
 		"cluster status --endpoints :1": "no host", "get a --endpoints 127.0.0.1:0": "HOST:PORT",
+		"node ok-to-stop --zone a --zone b": "only once", "cluster maintenance start --duration 1s --zone a --zone b": "only once",
+		"scan --count --contains a --contains b": "only once",
 	} {
 		c.run(t, strings.Fields(commandLine)...).requireFailure(t, 2, expectedMessage)
 	}
