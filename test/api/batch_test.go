@@ -13,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 func encodeMutation(key, fields string) string {
@@ -136,6 +137,7 @@ func TestGatewaysRefuseAnAtomicBatchOfADividedTag(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
 	c.run(t, "cluster", "set", "max-atomic-tag-size", "0").requireSuccess(t)
+	testcluster.WaitForSetting(t, c.Endpoints(), "max-atomic-tag-size", "0")
 	c.loadRecords(t, "{u}/m", 500, 10)
 	partition := decodeJSON[struct{ ID uint64 }](t, c.run(t, "partition", "locate", "--json", "{u}/a").requireSuccess(t))
 	c.run(t, "partition", "split", fmt.Sprint(partition.ID)).requireSuccess(t)

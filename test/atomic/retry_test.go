@@ -30,7 +30,7 @@ func (c testCluster) locate(key string) admin.Partition {
 }
 
 func (c testCluster) divideTag() {
-	require.NoError(c, c.Admin.SetSetting(c.Context(), "max-atomic-tag-size", "0"))
+	c.ApplySetting("max-atomic-tag-size", "0")
 	var mutations []kvclient.Mutation
 	for i := range 10 * virtualcluster.RecordCount {
 		mutations = append(mutations, newPut(fmt.Sprint("{u}/m", i), "value"))

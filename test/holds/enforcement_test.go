@@ -191,7 +191,8 @@ func TestHoldsOutlastASplitOfTheirTagAMoveAndARestart(t *testing.T) {
 		keys := c.putHeldKeys(1000)
 		first, last := keys[0], keys[len(keys)-1]
 		c.addHolds(newPrefixHold("before", "{u}/"))
-		require.NoError(c, errors.Join(c.Admin.SetSetting(c.Context(), "max-atomic-tag-size", "0"), c.Admin.SetSetting(c.Context(), "balancer", "off")))
+		c.ApplySetting("balancer", "off")
+		c.ApplySetting("max-atomic-tag-size", "0")
 		_, err := c.Admin.SplitPartition(c.Context(), c.locate(first).ID)
 		require.NoError(c, err)
 		require.NotEqual(c, c.locate(first).ID, c.locate(last).ID)

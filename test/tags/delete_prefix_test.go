@@ -24,7 +24,7 @@ func countKeys(c *virtualcluster.Cluster, prefix string) (count int) {
 // startWithDividedTag gives the tag "user" keyCount keys in four partitions, and so at least four pages.
 func startWithDividedTag(t *testing.T, keyCount int) *virtualcluster.Cluster {
 	c := virtualcluster.StartOfSize(t, 3, 1)
-	setSetting(c, "max-atomic-tag-size", "0")
+	c.ApplySetting("max-atomic-tag-size", "0")
 	putTag(c, "user", keyCount)
 	for range 2 {
 		for _, partition := range c.ListDataPartitions() {

@@ -30,11 +30,6 @@ func putTag(c *virtualcluster.Cluster, tag string, keyCount int) {
 }
 
 // setSetting waits until every node has the value.
-func setSetting(c *virtualcluster.Cluster, name, value string) {
-	require.NoError(c, c.Admin.SetSetting(c.Context(), name, value))
-	time.Sleep(time.Second)
-}
-
 func locateKey(c *virtualcluster.Cluster, key []byte) admin.Partition {
 	partition, err := c.Admin.LocatePartition(c.Context(), key)
 	require.NoError(c, err)
@@ -77,14 +72,14 @@ func TestManualSplitsDivideNoSmallTag(t *testing.T) {
 func TestSplitsBySizeDivideOnlyATagAboveTheSetting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := virtualcluster.StartOfSize(t, 3, 1)
-		setSetting(c, "split-size", "16KiB")
+		c.ApplySetting("split-size", "16KiB")
 		putTag(c, "large", 500)
 		putTag(c, "small", 100)
 		time.Sleep(30 * time.Second)
 		for i := range 220 {
 			require.NoError(t, c.Store.Delete(t.Context(), formatKey("large", i)))
 		}
-		setSetting(c, "max-atomic-tag-size", "300KB")
+		c.ApplySetting("max-atomic-tag-size", "300KB")
 		time.Sleep(30 * time.Second)
 		require.Empty(t, listBoundsInsideHashes(c))
 		require.NotEqual(t, locateKey(c, formatKey("large", 0)).ID, locateKey(c, formatKey("small", 0)).ID)
@@ -112,7 +107,7 @@ func TestLoadDividesATagOnlyAboveTheSetting(t *testing.T) {
 		}
 		runLoad(30 * time.Second)
 		require.Len(t, c.ListDataPartitions(), 1)
-		setSetting(c, "max-atomic-tag-size", "80KB")
+		c.ApplySetting("max-atomic-tag-size", "80KB")
 		c.WaitUntil("the busy tag is divided", func() bool {
 			runLoad(5 * time.Second)
 			return len(listBoundsInsideHashes(c)) > 0

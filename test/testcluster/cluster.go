@@ -168,12 +168,18 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 func (c *Cluster) AllowDividedTags(t testing.TB) {
 	t.Helper()
 	require.NoError(t, c.Admin.SetSetting(t.Context(), setting.MaxAtomicTagSize.Name, "0"))
+	WaitForSetting(t, c.Endpoints(), setting.MaxAtomicTagSize.Name, "0")
+}
+
+// WaitForSetting returns once the nodes at endpoints, which use no TLS, have the value of a setting.
+func WaitForSetting(t testing.TB, endpoints []string, name, value string) {
+	t.Helper()
 	pool := wire.NewPool(&wire.Dialer{})
 	defer pool.Close()
-	for _, endpoint := range c.Endpoints() {
+	for _, endpoint := range endpoints {
 		WaitUntil(t, "the node has the setting", func() bool {
 			directory, _ := wire.MethodDirectory.Call(t.Context(), pool, wire.Target{Address: endpoint}, &pb.DirectoryRequest{})
-			return directory.GetSettings()[setting.MaxAtomicTagSize.Name] == "0"
+			return directory.GetSettings()[name] == value
 		})
 	}
 }

@@ -47,3 +47,9 @@ func ListProblems(status *admin.Status) (problems []string) {
 	}
 	return problems
 }
+
+// ApplySetting changes a setting, and lets it reach every node, which the change does not wait for.
+func (c *Cluster) ApplySetting(name, value string) {
+	require.NoError(c, c.Admin.SetSetting(c.Context(), name, value))
+	time.Sleep(time.Second)
+}
