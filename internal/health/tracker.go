@@ -30,6 +30,8 @@ type Sample struct {
 	IsNetworkSlow bool
 	// ClockTime is the wall clock in Unix milliseconds.
 	ClockTime int64
+	// ClientHandshakeCount is the total of the TLS handshakes that clients have attempted.
+	ClientHandshakeCount uint64
 	// LoopDelay is how long an event waits for the event loop.
 	LoopDelay time.Duration
 	// IsThrottled means that the store limits the rate of writes, and HasWaitingWrites that some wait for it.
@@ -64,6 +66,7 @@ type Tracker struct {
 	load    loadDetector
 	lag     lagDetector
 	outages outageHistory
+	surges  surgeDetector
 	// report is replaced, never modified.
 	report *pb.HealthReport
 	peers  map[uint64]peerReport
@@ -112,6 +115,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 		IsNetworkSlow:           now.Before(t.load.slowNetworkUntil),
 		ClockTime:               sample.ClockTime,
 		IsOverloaded:            t.load.overload.isSet(now),
+		HasHandshakeSurge:       t.surges.addSample(now, sample.ClientHandshakeCount),
 		BlockedNodeIds:          sample.BlockedNodeIDs,
 		BlockedAddress:          sample.BlockedAddress,
 		FlappingPeerIds:         t.outages.addSample(now, sample),

@@ -113,9 +113,11 @@ type HealthReport struct {
 	// The node's links are slower than they were, and than a link between its peers.
 	IsNetworkSlow bool `protobuf:"varint,121,opt,name=is_network_slow,json=isNetworkSlow,proto3" json:"is_network_slow,omitempty"`
 	// The node's wall clock, in Unix milliseconds.
-	ClockTime     int64 `protobuf:"varint,122,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockTime int64 `protobuf:"varint,122,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
+	// Many clients are connecting, so the node should get no leadership from the balancer yet.
+	HasHandshakeSurge bool `protobuf:"varint,123,opt,name=has_handshake_surge,json=hasHandshakeSurge,proto3" json:"has_handshake_surge,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -281,6 +283,13 @@ func (x *HealthReport) GetClockTime() int64 {
 	return 0
 }
 
+func (x *HealthReport) GetHasHandshakeSurge() bool {
+	if x != nil {
+		return x.HasHandshakeSurge
+	}
+	return false
+}
+
 type DialBackResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsReachable bool                   `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
@@ -364,7 +373,7 @@ var File_internal_protocol_pb_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\x9a\x06\n" +
+	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xca\x06\n" +
 	"\fHealthReport\x12:\n" +
 	"\n" +
 	"disk_space\x18\x01 \x01(\x0e2\x1b.telwick.internal.DiskSpaceR\tdiskSpace\x12(\n" +
@@ -390,7 +399,8 @@ const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\x0fis_disk_lagging\x18x \x01(\bR\risDiskLagging\x12&\n" +
 	"\x0fis_network_slow\x18y \x01(\bR\risNetworkSlow\x12\x1d\n" +
 	"\n" +
-	"clock_time\x18z \x01(\x03R\tclockTime\"\xec\x01\n" +
+	"clock_time\x18z \x01(\x03R\tclockTime\x12.\n" +
+	"\x13has_handshake_surge\x18{ \x01(\bR\x11hasHandshakeSurge\"\xec\x01\n" +
 	"\x10DialBackResponse\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1d\n" +
 	"\n" +

@@ -69,7 +69,12 @@ type tlsAdmission struct {
 	fullRedials          *redialSchedule
 	busyRedials          redialSchedule
 	clientHandshakeCount atomic.Int64
+	// attemptCount is the total of the handshakes of clients that were not refused for the limit on connections.
+	attemptCount atomic.Uint64
 }
+
+// CountClientHandshakes returns the total of the TLS handshakes that Go clients have attempted while the server had room for them.
+func (s *Server) CountClientHandshakes() uint64 { return s.tlsAdmission.attemptCount.Load() }
 
 func (a *tlsAdmission) runHandshake(stream *socket) (*tls.Conn, error) {
 	var countedHandshakes int64
@@ -103,6 +108,7 @@ func (a *tlsAdmission) admitClient(startTime int64) time.Duration {
 	if !a.limits.Clients.CheckCapacity(-startTime) {
 		return a.fullRedials.reserveDelay(redialSpacing)
 	}
+	a.attemptCount.Add(1)
 	if !tryAdd(&a.clientHandshakeCount, 1, int64(min(a.limits.Handshakes.GetLimit()/2, maxClientHandshakes))) {
 		return a.busyRedials.reserveDelay(handshakeSpacing)
 	}

@@ -21,5 +21,6 @@ func (l *loop) isReturning(nodeID uint64) bool {
 		}
 	}
 	readTick, hasRead := l.logReads.backgroundTicks[nodeID]
-	return !l.peers.HasStayedInContact(nodeID, minContactTicks) || (hasRead && l.environment.Tick-readTick < minCaughtUpTicks)
+	return !l.peers.HasStayedInContact(nodeID, minContactTicks) || l.health.HasHandshakeSurge(nodeID) ||
+		(hasRead && l.environment.Tick-readTick < minCaughtUpTicks)
 }

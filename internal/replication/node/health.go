@@ -126,7 +126,7 @@ func (l *loop) sampleHealth() health.Sample {
 		IsThrottled: l.throttle.isLimiting(), HasWaitingWrites: l.throttle.takeHasDelayed(), HasLateRewrites: l.config.Scheduler.HasLateRewrites(),
 		AreProbesUnanswered: l.config.Prober.IsUnanswered(), IsNetworkSlow: l.config.Prober.IsNetworkSlow(), StalledPeerIDs: l.health.stalledPeerIDs,
 	}
-	sample.ClockTime = l.environment.Time
+	sample.ClockTime, sample.ClientHandshakeCount = l.environment.Time, l.server.CountClientHandshakes()
 	sample.LatestSyncLatency, sample.HasSynced = l.health.syncs.TakeLatency()
 	if len(sample.BlockedNodeIDs) > 0 {
 		sample.BlockedAddress = l.config.Dialer.Identity().Address
