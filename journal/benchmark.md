@@ -86,3 +86,14 @@ On 120 machines the generator set the write p99, and the paced lead over Valkey 
 | The gate read the p99 over all nodes | It reads the worst node's |
 | Valkey ran only as one shard | `valkey-sharded` has a primary on each server, and the summary takes the better one |
 | PostgreSQL read with the test disk's readahead of 8 MiB | The script refuses cold scenarios unless it is Linux's default. It does not change a setting of the machine itself |
+
+## The restore of an export
+
+A night on 600 machines must check that its export restores. `verify` cannot tell a cut from a state that never existed, and a second cluster for the restore costs machines.
+So the benchmark restores over its own cluster after the final read, and checks the records as one more pass. Its window is the export's, narrowed to start at the latest put that the restore holds.
+With `--allow-inconsistent` added to the export, the quick profile reported 493 violations.
+
+The check covers the order of each writer's writes, and not that between two writers, whose clocks differ. Each writer's keys span all partitions.
+
+`scripts/large-run` was rehearsed with 600 servers on one machine of 32 cores, at 3,000 writes/s, with a killed zone, a suspended zone and a replaced node. It had no violation and no failed write.
+The machine was saturated: the write p99 was 2.4 s, 3 of 5 cuts timed out, and leases ended 258 times, of which the suspended zone explains 200.

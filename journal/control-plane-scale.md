@@ -113,3 +113,21 @@ Beside other work at `nice 0`, the servers get only what is left, which probably
 - Leaders return to a restarted zone at up to 150 a second, so 16,700 take minutes. No request waits for that.
 - Moves of empty partitions ran at 30 to 55 a second beside other work, at 120 in the latest run, and at 140 in the first release's run. The likely cause is that the pause after a plan is 15 times its wall time, which grows with the partitions and on busy cores.
 - While leaders move, `cluster status` shows a few partitions as unavailable. Its nodes answer at different times, so probably neither claims the leadership.
+
+## The lease, and the repair of a zone among 1,000 nodes
+
+These runs had 6,000 partitions, on 32 cores. Each figure is one run.
+
+| Cost | Evidence | Change | Result |
+| --- | --- | --- | --- |
+| The controller's node polled every node each 3 s | It took 11.1% of a core at idle, on a host that also slowed the other nodes from 1.4 to 1.8%. Polls were the largest item of a profile | It polls √n delegates, which poll their groups | 6.7% |
+| Each node of a zone that was alone dialled every other node twice | It took 5.9% of a core among 400 nodes, and 1.3% among 51. When the other zones resumed, 5 of 181 puts failed, and none among 51 | No poll of all nodes if the sample's contacts show a clear minority | On virtual time, at most 3 of 30 such nodes poll all, instead of 30 |
+| A plan took 150 ms, was followed by 15 times that, and started 150 moves | The repair took 121 s, often with no move in progress | A plan's actions keep starting until the next plan | See `docs/performance.md` |
+| Each survivor passed over all nodes twice for each excluded peer | 18% of the controller's process during the repair | One pass selects the few nodes that matter | `BenchmarkPlanWithKeptWitnesses`: from 679 to 177 µs |
+
+Counting reports as contacts would need no poll at all. It was not built: a report can be delayed for any time, so it counts only from the previous response, and leases would start 4 to 8 s old.
+
+**The unavailable partition was the status.** On virtual time, with 12 nodes and delayed packets, 4 of 5 repairs listed a partition without a leader, while no put took a second.
+Nodes answer at different times, so both ends of a leadership transfer can answer as followers. The status now asks the voters of such a partition again, and 20 of 20 repairs listed none.
+
+With a `dead-after` of 10 s, the first nodes of the zone were repaired at once, because the others did not yet count as down. Nodes that have been silent for half of that timeout now count toward a mass failure.
