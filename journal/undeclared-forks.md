@@ -44,6 +44,8 @@ That left the entries before it notices, if it restarted or won the next electio
 Checking only the first append of a term is not enough. A follower would put a resumed leader's second entry on top of the lost first one, and then pass every later check.
 A mismatch within the sender's own term drops the append instead of stopping the partition, because the follower may yet win the election with the acknowledged entry.
 
+The first version compared none of an append's entries if the leader lacked the checksum of a committed previous entry, as after its restart. The resumed leader then kept its entry and acknowledged the write (`TestResumedLeaderTakesTheEntriesOfASuccessorThatLacksThePreviousChecksum`).
+
 Two gaps remain. The log does not store the checksum of its last discarded entry, so a follower that has restarted cannot compare that one. And a scan's head has only a branch and a version, which both histories share.
 
 ## Stopping

@@ -30,12 +30,12 @@ func (g *Group) addPreviousChecksum(message *raftpb.Message) {
 // resolveDivergence takes an append before Raft does, and reports whether Raft may have it. It replaces the uncommitted entries
 // that differ from the leader's although their terms are equal, and reports a fork if such an entry is committed.
 func (g *Group) resolveDivergence(message *raftpb.Message) bool {
-	index, entry, isCertain := g.findDivergence(message)
+	index, entry := g.findDivergence(message)
 	if index == 0 {
 		return true
 	}
 	switch status := g.raft.BasicStatus(); {
-	case message.GetTerm() < status.GetTerm(), !isCertain && index <= status.GetCommit():
+	case message.GetTerm() < status.GetTerm():
 		return true
 	case g.log.hasEntry(fence.EntryID{Term: message.GetTerm(), Index: index}):
 		// The sender is the resumed leader, and this replica's entry may have been acknowledged. The sender's term ends soon.
@@ -59,22 +59,24 @@ func (g *Group) resolveDivergence(message *raftpb.Message) bool {
 }
 
 // findDivergence returns the first index of an append at which the log has another entry of the same term, or 0. entry is
-// the leader's, or nil for the one before the append. isCertain is false if the leader lacks the checksum of that one.
-func (g *Group) findDivergence(message *raftpb.Message) (index uint64, entry *raftpb.Entry, isCertain bool) {
+// the leader's, or nil for the one before the append. If the leader lacks the checksum of that one, it differs unless it is committed.
+func (g *Group) findDivergence(message *raftpb.Message) (index uint64, entry *raftpb.Entry) {
 	if !g.log.hasEntry(fence.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) && message.GetIndex() >= g.log.getFirstIndex() {
-		return 0, nil, false
+		return 0, nil
 	}
 	checksum, isKnown := g.log.GetChecksum(message.GetIndex(), message.GetLogTerm())
 	if hint := message.GetRejectHint(); isKnown && hint != checksumAbsent && hint != checksumFlag|uint64(checksum) {
-		return message.GetIndex(), nil, hint != checksumDiscarded
+		if hint != checksumDiscarded || message.GetIndex() > g.raft.BasicStatus().GetCommit() {
+			return message.GetIndex(), nil
+		}
 	}
 	for _, entry := range message.Entries {
 		if entry.GetIndex() > g.log.getLastIndex() {
 			break
 		}
 		if g.log.HasDifferentData(entry) {
-			return entry.GetIndex(), entry, true
+			return entry.GetIndex(), entry
 		}
 	}
-	return 0, nil, false
+	return 0, nil
 }

@@ -107,11 +107,7 @@ func TestForkIsDetectedIfTheReturningNodeHasDiscardedItsLastEntry(t *testing.T) 
 	c.runLines("write node=1 keys=(resumed)", "tick count=20")
 	returning := c.getNode(2)
 	returning.isCrashed = false
-	log := returning.findReplica(firstPartitionID).log
-	lastIndex, _ := log.LastIndex()
-	lastTerm, _ := log.Term(lastIndex)
-	log.Reset(lastIndex, lastTerm, nil)
-	returning.restartReplica()
+	returning.restartWithoutEntries()
 	var violation error
 	if !strings.Contains(c.runLine("tick count=20"), string(group.ForkDetected)) {
 		violation = errors.New("node 2 continues with a write that the others lack")
@@ -127,6 +123,35 @@ func (n *testNode) restartReplica() {
 	require.True(n.cluster.t, isCommitted)
 	n.stopReplica(r)
 	n.startReplica(statemachine.Import(committed.State().Export()), nil)
+}
+
+// restartWithoutEntries leaves the log of the first partition only the index and the term of its last entry, which it returns.
+func (n *testNode) restartWithoutEntries() (lastIndex, lastTerm uint64) {
+	log := n.findReplica(firstPartitionID).log
+	lastIndex, _ = log.LastIndex()
+	lastTerm, _ = log.Term(lastIndex)
+	log.Reset(lastIndex, lastTerm, nil)
+	n.restartReplica()
+	return lastIndex, lastTerm
+}
+
+func TestResumedLeaderTakesTheEntriesOfASuccessorThatLacksThePreviousChecksum(t *testing.T) {
+	c, image := startFromImage(t, 0), startFromImage(t, 0).getNode(1)
+	var baseIndex, term uint64
+	for _, nodeID := range []uint64{2, 3} {
+		baseIndex, term = c.getNode(nodeID).restartWithoutEntries()
+		c.runLine("tick count=3")
+	}
+	c.runLines("write node=1 keys=(a)", "crash node=1", "suspect nodes=(2,3) peer=1", "tick count=10")
+	c.nodes[0], image.cluster = image, c
+	c.writeWithoutConnections("resumed")
+	require.NotContains(t, c.runLines("trust nodes=(2,3) peer=1", "tick count=10"), "write resumed: ok")
+	resumed, successor := c.getNode(1).findReplica(firstPartitionID), c.getNode(2).findReplica(firstPartitionID)
+	require.Equal(t, successor.AppliedIndex(), resumed.AppliedIndex())
+	expected, isKnown := successor.log.GetChecksum(baseIndex+1, term)
+	require.True(t, isKnown)
+	actual, _ := resumed.log.GetChecksum(baseIndex+1, term)
+	require.Equal(t, expected, actual)
 }
 
 func TestResumedLeaderTakesTheEntriesOfItsSuccessorAfterARestart(t *testing.T) {
