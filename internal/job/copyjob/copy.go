@@ -86,10 +86,18 @@ func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options
 		return writejob.WriteCounts{}, err
 	}
 	c.progress = &copyProgress{remaining: position.NewSet(c.scan.Checkpoint.Unread...)}
+	released, err := c.newHoldCopier().listReleased(ctx)
+	if err != nil {
+		return writejob.WriteCounts{}, err
+	}
+	c.reconciler.Forecast = &writejob.HoldForecast{
+		Cluster: destination, Interval: options.Segment.Interval(), Released: released, DeletesExtraKeys: options.Delete, Notices: options.Progress,
+	}
 	clusters := []job.ConnectedCluster{{Client: source, Baseline: c.sourceBaseline}, {Client: destination, Baseline: c.destinationBaseline}}
 	if err := job.RunMonitored(ctx, clusters, options.Segment, func() error { return c.copyRemaining(ctx) }); err != nil {
 		return writejob.WriteCounts{}, err
 	}
+	c.reconciler.Forecast.Report()
 	counts := c.reconciler.GetCounts()
 	plan := writejob.WriteCounts{Written: counts.Created + counts.Changed, Skipped: counts.Unchanged}
 	err = checkSourceLocks(ctx, source, c.destinationID, options)

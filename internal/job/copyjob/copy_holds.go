@@ -51,10 +51,28 @@ func (h *holdCopier) compareIfChanged(ctx context.Context) (hasChanged bool, err
 
 // compare removes the carried holds that the source has released, and reports whether there were any. It sets missing.
 func (h *holdCopier) compare(ctx context.Context) (hasReleased bool, err error) {
+	released, err := h.listReleased(ctx)
+	if err != nil {
+		return false, err
+	}
+	if len(h.missing) > 0 {
+		err = h.destination.Client.CheckHoldsAreSupported(ctx)
+	}
+	if err == nil {
+		err = h.destination.RemoveHolds(ctx, released)
+	}
+	if err != nil {
+		return false, fmt.Errorf("destination: %w", err)
+	}
+	h.hasCompared = true
+	return len(released) > 0, nil
+}
+
+// listReleased returns the carried holds that the source has released, in order. It sets missing, and changes no cluster.
+func (h *holdCopier) listReleased(ctx context.Context) (released []hold.Hold, err error) {
 	nextExisting, stop := iter.Pull2(h.destination.Client.ListHolds(ctx, h.query))
 	defer stop()
 	existing, destinationErr, hasExisting := nextExisting()
-	var released []hold.Hold
 	// skipExisting passes the destination's holds up to limit, or all if that is nil. It reports whether one equals limit.
 	skipExisting := func(limit *hold.Hold) (isFound bool) {
 		for hasExisting && destinationErr == nil && (limit == nil || hold.Compare(existing, *limit) <= 0) {
@@ -68,24 +86,17 @@ func (h *holdCopier) compare(ctx context.Context) (hasReleased bool, err error) 
 	h.summary, h.hasCompared, h.missing = hold.Summary{}, false, nil
 	for current, err := range h.source.ListHolds(ctx, h.query) {
 		if err != nil {
-			return false, fmt.Errorf("source: %w", err)
+			return nil, fmt.Errorf("source: %w", err)
 		}
 		h.summary.Add(hold.Summarize(current))
 		if current.SourceID = h.sourceID; !skipExisting(&current) {
 			h.missing = append(h.missing, current)
 		}
 	}
-	if skipExisting(nil); destinationErr == nil && len(h.missing) > 0 {
-		destinationErr = h.destination.Client.CheckHoldsAreSupported(ctx)
+	if skipExisting(nil); destinationErr != nil {
+		return nil, fmt.Errorf("destination: %w", destinationErr)
 	}
-	if destinationErr == nil {
-		destinationErr = h.destination.RemoveHolds(ctx, released)
-	}
-	if destinationErr != nil {
-		return false, fmt.Errorf("destination: %w", destinationErr)
-	}
-	h.hasCompared = true
-	return len(released) > 0, nil
+	return released, nil
 }
 
 // addMissing requires that the destination has the records as they were after compare.

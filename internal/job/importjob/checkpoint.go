@@ -134,6 +134,7 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budge
 	c.destination = continuity.Start(ctx, writers.direct.Cluster.Client, options)
 	defer c.destination.Stop()
 	if writers.reconciler.IsDryRun {
+		defer writers.reconciler.Forecast.Report()
 		return work(ctx)
 	}
 	hasPredecessor := c.IsResumed || c.record.GetUnfinishedState() != nil

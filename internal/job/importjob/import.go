@@ -103,7 +103,13 @@ func newImportWriters(cluster *kvclient.Client, options ImportOptions, isIfAbsen
 	direct := writejob.NewBatchWriter(cluster, options.Limiter)
 	direct.IsIfAbsent = isIfAbsent
 	direct.Cluster.Grant = options.record.NewGrant()
-	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: &writejob.Reconciler{Writer: direct.Fork(), IsDryRun: options.DryRun}}
+	reconciler := &writejob.Reconciler{Writer: direct.Fork(), IsDryRun: options.DryRun}
+	if options.DryRun {
+		reconciler.Forecast = &writejob.HoldForecast{
+			Cluster: cluster, Interval: options.getInterval(), DeletesExtraKeys: options.Mode == ImportDelete, Notices: options.Progress,
+		}
+	}
+	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: reconciler}
 }
 
 // stopPredecessors must follow the takeover. Afterwards no write of an earlier process applies in interval, however late

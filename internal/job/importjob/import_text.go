@@ -96,6 +96,7 @@ func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reade
 	if err == nil && !options.DryRun {
 		err = options.record.Finish(ctx)
 	}
+	writers.reconciler.Forecast.Report()
 	return writers.getResult(), err
 }
 

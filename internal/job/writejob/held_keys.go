@@ -77,9 +77,11 @@ type HeldError struct {
 
 func (e *HeldError) Unwrap() error { return kvclient.ErrHeld }
 
-func (e *HeldError) Error() string {
+func (e *HeldError) Error() string { return e.describe("were") }
+
+func (e *HeldError) describe(verb string) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d keys are under a legal hold, and were neither overwritten nor deleted:", int64(len(e.Keys))+e.unnamedCount)
+	fmt.Fprintf(&text, "%d keys are under a legal hold, and %s neither overwritten nor deleted:", int64(len(e.Keys))+e.unnamedCount, verb)
 	for _, key := range e.Keys {
 		fmt.Fprintf(&text, "\n  %q", key)
 	}

@@ -46,6 +46,8 @@ type Reconciler struct {
 	Prefix []byte
 	// IsDryRun leaves the cluster unchanged.
 	IsDryRun bool
+	// Forecast is nil outside a dry run.
+	Forecast *HoldForecast
 	// Deletions, unless it is nil, admits the deletion of the keys that a run's interval has besides.
 	Deletions *DeletionBudget
 	// DeletionLimiter, unless it is nil, paces those deletions for a writer without a limiter.
@@ -55,21 +57,22 @@ type Reconciler struct {
 }
 
 // countRecord counts one record, and reports whether to write it.
-func (r *Reconciler) countRecord(isPresent, isEqual bool) (shouldWrite bool) {
+func (r *Reconciler) countRecord(ctx context.Context, key []byte, isPresent, isEqual bool) (shouldWrite bool, err error) {
 	switch {
 	case !isPresent:
 		r.created.Add(1)
 	case isEqual:
 		r.unchanged.Add(1)
-		return false
+		return false, nil
 	case r.Writer.IsIfAbsent:
 		r.unchanged.Add(1)
 		r.kept.Add(1)
-		return false
+		return false, nil
 	default:
 		r.changed.Add(1)
+		err = r.Forecast.addChange(ctx, key)
 	}
-	return !r.IsDryRun
+	return !r.IsDryRun, err
 }
 
 // GetCounts returns what the reconciler has found so far.
@@ -90,12 +93,13 @@ func (r *Reconciler) Write(ctx context.Context, mutations []kvclient.Mutation) e
 		if err != nil && !errors.Is(err, kvclient.ErrNotFound) {
 			return err
 		}
-		if r.countRecord(err == nil, bytes.Equal(existing.Value, mutation.Value)) {
+		shouldWrite, err := r.countRecord(ctx, mutation.Key, err == nil, bytes.Equal(existing.Value, mutation.Value))
+		if shouldWrite {
 			mutex.Lock()
 			defer mutex.Unlock()
 			differing = append(differing, mutation)
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -132,14 +136,15 @@ func (r *Reconciler) compareRun(ctx context.Context, blocks []byte, existing job
 			return r.addExtraKey(ctx, extra, existingRow)
 		}
 		isEqual := existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, row.Value), existingRow.Value)
-		if r.countRecord(existingRow != nil, isEqual) {
+		shouldWrite, err := r.countRecord(ctx, row.Key, existingRow != nil, isEqual)
+		if shouldWrite {
 			differingRows = append(differingRows, row)
 		}
 		if len(source.Rows) == 0 {
 			addBlockRows(differing, source, differingRows)
 			differingRows = differingRows[:0]
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -167,6 +172,9 @@ type deletionBatch struct {
 
 func (r *Reconciler) addExtraKey(ctx context.Context, extra *deletionBatch, row *page.Row) error {
 	r.extra.Add(1)
+	if r.Forecast != nil && r.Forecast.DeletesExtraKeys {
+		return r.Forecast.addChange(ctx, row.Key)
+	}
 	if r.Deletions == nil {
 		return nil
 	}
