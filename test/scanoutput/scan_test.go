@@ -16,6 +16,8 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/position"
@@ -190,6 +192,23 @@ func TestResumedScanFailsAfterARestore(t *testing.T) {
 	result := cluster.Run(t, 3, resume...)
 	assert.Contains(t, result.Stderr, "may have lost writes")
 	assert.Error(t, readStream(t, result.Stdout, jobtest.RecordMap{}, len(records)).err)
+}
+
+func TestCheckpointMayHaveAByteOrderMark(t *testing.T) {
+	t.Parallel()
+	cluster := jobtest.StartCluster(t, 3, 4)
+	records := cluster.PutPrefixedRecords(t, "key", 300)
+	first := readStream(t, cluster.Run(t, 0, "scan", "--format", "arrow").Stdout, jobtest.RecordMap{}, 1)
+	path := first.saveCheckpoint(t)
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, textEncoding := range []encoding.Encoding{unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)} {
+		encoded, err := textEncoding.NewEncoder().Bytes(text)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, encoded, 0o600))
+		output := cluster.Run(t, 0, "scan", "--format", "arrow", "--resume", path).Stdout
+		jobtest.AssertSameRecords(t, records, readStream(t, output, maps.Clone(first.records), len(records)).records)
+	}
 }
 
 func TestInvalidFlagsAndCheckpointsAreRefused(t *testing.T) {

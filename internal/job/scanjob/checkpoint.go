@@ -1,12 +1,15 @@
 package scanjob
 
 import (
-	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/telwick/telwick/internal/encoding/arrowstream"
 	"github.com/telwick/telwick/internal/job"
@@ -40,7 +43,8 @@ func newCheckpoint(clusterID, exportDigest string, selection kvclient.ScanOption
 // resumeFrom replaces the progress of c by that of the checkpoint in text, which must be of the same scan.
 func (c *checkpoint) resumeFrom(text []byte, selection kvclient.ScanOptions, maxAge time.Duration) error {
 	var saved checkpoint
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &saved); err != nil {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	if err := errors.Join(err, json.Unmarshal(text, &saved)); err != nil {
 		return job.NewInputError("the checkpoint is damaged: %v", err)
 	}
 	switch {
