@@ -27,7 +27,7 @@ These were not measured one by one. Without the report of a surge:
 | Nearly idle | 0.073; 0.085 | 16 | 5.8 |
 | Other work on every CPU, three runs | 0.102; 0.140. 0.126; 0.146. 0.103; 0.130 | 38; 16; 26 | 13.6; 954; 17.7 |
 
-The last row is why the surge is reported. The CPU that remains is probably a read, a write and a wakeup for each put, which one client shares among the puts of a cycle.
+The last row is why the surge is reported. The only run with that report was on a machine as busy, and had a p99 of 20 ms, so its gain is not established. The CPU that remains is probably a read, a write and a wakeup for each put, which one client shares among the puts of a cycle.
 
 ## What failed or was not built
 

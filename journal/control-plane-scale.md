@@ -122,8 +122,12 @@ These runs had 6,000 partitions, on 32 cores. Each figure is one run.
 | --- | --- | --- | --- |
 | The controller's node polled every node each 3 s | It took 11.1% of a core at idle, on a host that also slowed the other nodes from 1.4 to 1.8%. Polls were the largest item of a profile | It polls √n delegates, which poll their groups | 6.7% |
 | Each node of a zone that was alone dialled every other node twice | It took 5.9% of a core among 400 nodes, and 1.3% among 51. When the other zones resumed, 5 of 181 puts failed, and none among 51 | No poll of all nodes if the sample's contacts show a clear minority | On virtual time, at most 3 of 30 such nodes poll all, instead of 30 |
-| A plan took 150 ms, was followed by 15 times that, and started 150 moves | The repair took 121 s, often with no move in progress | A plan's actions keep starting until the next plan | See `docs/performance.md` |
+| A plan took 150 ms, was followed by 15 times that, and started 150 moves | The repair took 121 s, often with no move in progress | A plan's actions keep starting until the next plan | Not measured at this size |
 | Each survivor passed over all nodes twice for each excluded peer | 18% of the controller's process during the repair | One pass selects the few nodes that matter | `BenchmarkPlanWithKeptWitnesses`: from 679 to 177 µs |
+
+The second change did not remove the failed puts. On a machine that other work kept 70% busy, a node of the zone took 2.8% of a core, and 5 of 182 puts failed again. The resumed nodes' own handshakes may saturate the machine; that is not profiled.
+
+On that busy machine, a repair among 240 nodes made only about 20 moves a second. Among 60, over half of the moves went to the three nodes that the benchmark does not `nice`, probably because the starved ones counted as impaired.
 
 Counting reports as contacts would need no poll at all. It was not built: a report can be delayed for any time, so it counts only from the previous response, and leases would start 4 to 8 s old.
 
