@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/jobregistry"
 )
 
 func init() { registerCommand(newJobCommand) }
@@ -33,17 +34,20 @@ func newJobListCommand() *cobra.Command {
 		rows := []string{"ID\tNAME\tKIND\tPROCESSES\tPROGRESS\tRECORDS/S\tMAX RATE\tLAG"}
 		for _, job := range jobs {
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d/%d\t%.1f%%\t%.0f\t%s\t%s", job.ID, cmp.Or(job.Name, "-"), job.Kind,
-				job.ProcessCount, job.SegmentCount, 100*job.Progress, job.RecordsPerSecond, formatMaxRate(job.MaxRate), formatLag(job.LagSeconds)))
+				job.ProcessCount, job.SegmentCount, 100*job.Progress, job.RecordsPerSecond, formatMaxRate(job.MaxRate), formatLag(job)))
 		}
 		return printTable(command.OutOrStdout(), rows)
 	})
 }
 
-func formatLag(seconds *float64) string {
-	if seconds == nil {
+func formatLag(job jobregistry.Job) string {
+	switch {
+	case job.LagSeconds == nil:
 		return "-"
+	case job.IsStalled:
+		return fmt.Sprintf("%.1f s, stalled", *job.LagSeconds)
 	}
-	return fmt.Sprintf("%.1f s", *seconds)
+	return fmt.Sprintf("%.1f s", *job.LagSeconds)
 }
 
 func formatMaxRate(maxRate float64) string {

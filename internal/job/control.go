@@ -155,7 +155,7 @@ func (r *reporter) buildReport() *pb.JobReport {
 	}
 	lag, isFollowing := r.tracker.GetLag()
 	if isFollowing {
-		report.LagSeconds = new(lag.Seconds())
+		report.LagSeconds, report.IsStalled = new(lag.Seconds()), r.tracker.IsStalled()
 	}
 	return report
 }

@@ -123,3 +123,16 @@ func TestLatestRateWinsAfterARestart(t *testing.T) {
 	require.NoError(t, registry.addCommand(&pb.JobCommand{JobId: "a", MaxRate: new(300.0)}))
 	assert.Equal(t, 300.0, sendReport(1, 200, futureVersion))
 }
+
+func TestFollowingJobIsCompleteWithAllSegmentsAndStalledWithAnyOne(t *testing.T) {
+	const segmentCount = 10
+	var reports []*pb.JobReport
+	for index := range uint32(segmentCount) {
+		reports = append(reports, &pb.JobReport{JobId: "a", ProcessId: uint64(index), SegmentIndex: index, SegmentCount: segmentCount, Progress: 1, LagSeconds: new(1.0)})
+	}
+	assert.Equal(t, []Job{{ID: "a", Progress: 1, ProcessCount: segmentCount, SegmentCount: segmentCount, LagSeconds: new(1.0)}}, Summarize(reports))
+	reports[3].IsStalled = true
+	assert.True(t, Summarize(reports)[0].IsStalled)
+	reports[3].IsStalled, reports[3].State = false, pb.JobState_JOB_STATE_STOPPED
+	assert.True(t, Summarize(reports)[0].IsStalled)
+}

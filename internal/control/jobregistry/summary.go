@@ -22,6 +22,8 @@ type Job struct {
 	SegmentCount int     `json:"segment_count"`
 	// LagSeconds is the greatest lag of any segment. It is nil unless all of them follow changes.
 	LagSeconds *float64 `json:"lag_seconds,omitempty"`
+	// IsStalled reports that a following segment has stopped, or is behind and does not advance.
+	IsStalled bool `json:"stalled,omitempty"`
 }
 
 // SelectLatest returns the latest report of each process, the newest first.
@@ -75,30 +77,32 @@ func summarizeJob(reports []*pb.JobReport) Job {
 		}
 	}
 	for _, progress := range progressBySegment {
-		job.Progress = min(job.Progress+progress/float64(job.SegmentCount), 1)
+		job.Progress += progress
 	}
-	job.LagSeconds = computeLag(reports, job.SegmentCount)
+	job.Progress = min(job.Progress/float64(job.SegmentCount), 1) // One division keeps complete segments at exactly 1.
+	job.LagSeconds, job.IsStalled = computeLag(reports, job.SegmentCount)
 	return job
 }
 
 // computeLag takes the newest report of each segment, which is the first, and adds its age.
 // A segment that has cut over counts too, because its source may be writable again.
-func computeLag(reports []*pb.JobReport, segmentCount int) *float64 {
+func computeLag(reports []*pb.JobReport, segmentCount int) (lagSeconds *float64, isStalled bool) {
 	lag, isCounted := 0.0, map[uint32]bool{}
 	for _, report := range reports {
 		switch {
 		case isCounted[report.SegmentIndex]:
 		case report.LagSeconds == nil:
-			return nil
+			return nil, false
 		default:
 			lag = max(lag, *report.LagSeconds+float64(report.AgeMs)/1000)
+			isStalled = isStalled || report.IsStalled || report.State == pb.JobState_JOB_STATE_STOPPED
 		}
 		isCounted[report.SegmentIndex] = true
 	}
 	if len(isCounted) < segmentCount {
-		return nil
+		return nil, false
 	}
-	return &lag
+	return &lag, isStalled
 }
 
 // maxMetricJobCount bounds the label values of one node.

@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// maxCurrentLag is the lag up to which the copy keeps up.
+	maxCurrentLag = 2 * time.Second
 	// followInterval is the least time between the starts of two rounds, each of which asks every partition.
 	followInterval   = 500 * time.Millisecond
 	maxFollowWorkers = 64
@@ -50,7 +52,7 @@ func newFollower(c *copier) *follower {
 // periodically, since a destination that gets no writes would not show that it has changed.
 func (f *follower) run(ctx context.Context, holds *holdCopier, checkDestination func(context.Context) error) (cutOver *pb.CutOver, err error) {
 	_, syncTime := f.progress.startRound()
-	meter := progress.StartFollowing(f.options.Progress, f.options.Segment.Interval().Fraction(), syncTime, func() string {
+	meter := progress.StartFollowing(f.options.Progress, f.options.Segment.Interval().Fraction(), syncTime, maxCurrentLag, func() string {
 		counts := f.reconciler.Writer.GetCounts()
 		return fmt.Sprintf("%d records copied, %d deleted", counts.Written, counts.Deleted)
 	})

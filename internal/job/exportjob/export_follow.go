@@ -23,6 +23,8 @@ import (
 const (
 	// backupInterval is the time between two rounds, and between the commits of a longer one.
 	backupInterval = 5 * time.Second
+	// maxCurrentLag allows for the interval, the age of a shared cut, and the round.
+	maxCurrentLag = 3 * backupInterval
 	// cutTimeout outlasts the loss of a node, which therefore causes no round without a cut. After such a round,
 	// outageCutTimeout applies.
 	cutTimeout       = 10 * time.Second
@@ -65,7 +67,7 @@ func FollowExport(ctx context.Context, cluster *kvclient.Client, store blob.Stor
 	// The base may have later writes than any cut that precedes this process.
 	f.minCutTime = cmp.Or(f.writer.GetEndTime(), header.StartTime)
 	lag := header.StartTime.Sub(cmp.Or(f.writer.GetSyncTime(), options.Base.StartTime))
-	f.meter = progress.StartFollowing(options.Progress, options.Segment.Interval().Fraction(), time.Now().Add(-lag), func() string {
+	f.meter = progress.StartFollowing(options.Progress, options.Segment.Interval().Fraction(), time.Now().Add(-lag), maxCurrentLag, func() string {
 		return fmt.Sprintf("%d records read", f.recordCount.Load())
 	})
 	defer f.meter.Stop()

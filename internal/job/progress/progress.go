@@ -37,9 +37,12 @@ type Meter struct {
 	mutex       sync.Mutex
 	fraction    float64
 	recordCount int64
-	// syncTime is zero unless the meter is from StartFollowing.
-	syncTime time.Time
-	tags     tagTracker
+	// syncTime and maxCurrentLag are zero unless the meter is from StartFollowing.
+	syncTime      time.Time
+	maxCurrentLag time.Duration
+	// advanceTime is that of the last new work. Work beyond the total is a repetition.
+	advanceTime time.Time
+	tags        tagTracker
 
 	// cancelCount is nil without CountTagsWith.
 	cancelCount context.CancelFunc
@@ -90,6 +93,9 @@ func (m *Meter) start(output io.Writer, report func(io.Writer)) {
 func (m *Meter) Add(fraction float64, recordCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.fraction < 1 && (fraction > 0 || recordCount > 0) {
+		m.advanceTime = time.Now()
+	}
 	m.fraction = min(m.fraction+fraction/m.total, 1)
 	m.recordCount += int64(recordCount)
 }

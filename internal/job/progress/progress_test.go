@@ -54,7 +54,7 @@ func TestLagGrowsWhileNoRoundFinishes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
 		tracker := &Tracker{Writer: &output}
-		meter := StartFollowing(tracker, 1, time.Now().Add(-time.Minute), func() string { return "counts" })
+		meter := StartFollowing(tracker, 1, time.Now().Add(-time.Minute), 2*time.Second, func() string { return "counts" })
 		time.Sleep(lagLogInterval / 2)
 		meter.FinishRound(time.Now())
 		fraction, _ := tracker.GetTotals()
@@ -67,5 +67,26 @@ func TestLagGrowsWhileNoRoundFinishes(t *testing.T) {
 		assert.Equal(t, 3*time.Second, lag)
 		assert.InDelta(t, 0.25, fraction, 0)
 		assert.Equal(t, "follow: lag 60.00 s, counts\nfollow: lag 0.50 s, counts\nfollow: lag 1.50 s, counts\nfollow: lag 2.50 s, counts\n", output.String())
+	})
+}
+
+func TestFollowingJobIsStalledOnlyWhileItIsBehindAndReadsNothingNew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := &Tracker{}
+		meter := StartFollowing(tracker, 1, time.Now(), 2*stallTimeout, nil)
+		defer meter.Stop()
+		time.Sleep(2 * stallTimeout)
+		fraction, _ := tracker.GetTotals()
+		assert.InDelta(t, 1, fraction, 0)
+		assert.False(t, tracker.IsStalled(), "the lag equals maxCurrentLag")
+		time.Sleep(time.Second)
+		assert.True(t, tracker.IsStalled())
+		meter.Add(1, 10)
+		assert.False(t, tracker.IsStalled(), "the round has advanced")
+		time.Sleep(stallTimeout + time.Second)
+		meter.Add(0.5, 10)
+		assert.True(t, tracker.IsStalled(), "a restarted round repeats its work")
+		meter.FinishRound(time.Now().Add(-time.Hour))
+		assert.False(t, tracker.IsStalled())
 	})
 }

@@ -45,3 +45,10 @@ func (t *Tracker) GetLag() (lag time.Duration, isFollowing bool) {
 	}
 	return t.current.getLag()
 }
+
+// IsStalled reports whether the current phase follows changes, is behind, and does not advance.
+func (t *Tracker) IsStalled() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.current != nil && t.current.isStalled()
+}

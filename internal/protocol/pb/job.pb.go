@@ -94,7 +94,9 @@ type JobReport struct {
 	// Only from a process that follows changes: it has every write that was acknowledged longer ago.
 	LagSeconds *float64 `protobuf:"fixed64,12,opt,name=lag_seconds,json=lagSeconds,proto3,oneof" json:"lag_seconds,omitempty"`
 	// That of the reply which has set max_rate, or 0 if max_rate is from the command line.
-	RateVersion   int64 `protobuf:"varint,13,opt,name=rate_version,json=rateVersion,proto3" json:"rate_version,omitempty"`
+	RateVersion int64 `protobuf:"varint,13,opt,name=rate_version,json=rateVersion,proto3" json:"rate_version,omitempty"`
+	// Only with lag_seconds: the process is behind, and its round does not advance.
+	IsStalled     bool `protobuf:"varint,14,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *JobReport) GetRateVersion() int64 {
 	return 0
 }
 
+func (x *JobReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 type JobReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*JobReport           `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
@@ -338,7 +347,7 @@ var File_internal_protocol_pb_job_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_job_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/pb/job.proto\x12\x10telwick.internal\"\xba\x03\n" +
+	"\x1einternal/protocol/pb/job.proto\x12\x10telwick.internal\"\xd9\x03\n" +
 	"\tJobReport\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -355,7 +364,9 @@ const file_internal_protocol_pb_job_proto_rawDesc = "" +
 	"\x06age_ms\x18\v \x01(\x04R\x05ageMs\x12$\n" +
 	"\vlag_seconds\x18\f \x01(\x01H\x00R\n" +
 	"lagSeconds\x88\x01\x01\x12!\n" +
-	"\frate_version\x18\r \x01(\x03R\vrateVersionB\x0e\n" +
+	"\frate_version\x18\r \x01(\x03R\vrateVersion\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x0e \x01(\bR\tisStalledB\x0e\n" +
 	"\f_lag_seconds\"C\n" +
 	"\n" +
 	"JobReports\x125\n" +
