@@ -22,7 +22,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 		if !replica.Route.GetPartition().IsSystem() {
 			status.Size += replica.Size
 			status.WritesPerSecond += replica.WritesPerSecond
-			status.ScannedRecordsPerSecond += replica.ScannedRecordsPerSecond
+			status.ScannedRecordsPerSecond += replica.RecentScannedRecordsPerSecond
 		}
 	}
 	return status

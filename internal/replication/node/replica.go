@@ -109,7 +109,8 @@ func (r *replica) buildReport() *pb.ReplicaReport {
 	report := r.group.BuildReport()
 	size, isEstimated := r.size.GetSize()
 	report.Size, report.HasSize = uint64(size), isEstimated
-	report.WritesPerSecond, report.ScannedRecordsPerSecond = r.load.GetRates()
+	report.WritesPerSecond, report.RecentScannedRecordsPerSecond = r.load.GetRates()
+	report.ScannedRecordsPerSecond = r.load.GetAverageScanRate()
 	report.LockedBy = r.apply.applier.GetLockHolder()
 	report.HoldCount = r.apply.applier.GetHolds().CountFrom(r.group.Span().Interval.Start)
 	return report

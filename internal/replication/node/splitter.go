@@ -237,10 +237,9 @@ func (s *splitter) endLoadWindow(l *loop) {
 	l.sweeps.addRunning(func(r *replica) { window.OperationCount += r.load.CountOperations() }, nil)
 	l.sweeps.addRunning(func(r *replica) {
 		size, _ := r.size.GetSize()
-		_, previousScanRate := r.load.GetRates()
+		previousScanRate := r.load.GetAverageScanRate()
 		bound, shouldSplit := r.load.EndWindow(window, size, r.scannedRecordCount.Swap(0))
-		_, scanRate := r.load.GetRates()
-		if scanRate != previousScanRate {
+		if r.load.GetAverageScanRate() != previousScanRate {
 			l.markReportChanged(r)
 		}
 		if shouldSplit && r.group.IsLeader() && s.config.Cluster.IsBalancerOn() {

@@ -32,7 +32,7 @@ type LoadTracker struct {
 	// hotSamples holds the sorted samples of the previous window, if that was hot.
 	hotSamples []position.Position
 
-	writesPerSecond, scannedRecordsPerSecond float32
+	writesPerSecond, scannedRecordsPerSecond, averageScanRate float32
 }
 
 // RecordWrite counts an applied write.
@@ -61,7 +61,10 @@ func (t *LoadTracker) RecordOperations(count int, getPosition func() position.Po
 // CountOperations returns the operations in the current window.
 func (t *LoadTracker) CountOperations() int { return t.operationCount }
 
-// GetRates returns averages over the last windows.
+// GetAverageScanRate returns a moving average of the scanned records per second, in which each window halves the weight of the earlier ones.
+func (t *LoadTracker) GetAverageScanRate() float32 { return t.averageScanRate }
+
+// GetRates returns the rates of the last window.
 func (t *LoadTracker) GetRates() (writesPerSecond, scannedRecordsPerSecond float32) {
 	return t.writesPerSecond, t.scannedRecordsPerSecond
 }
@@ -87,8 +90,8 @@ func (t *LoadTracker) EndWindow(window Window, size, scannedRecordCount int64) (
 			bound, shouldSplit = t.findSplitPosition()
 		}
 	}
-	t.writesPerSecond = (t.writesPerSecond + float32(t.writeCount)/WindowSeconds) / 2
-	t.scannedRecordsPerSecond = (t.scannedRecordsPerSecond + float32(scannedRecordCount)/WindowSeconds) / 2
+	t.writesPerSecond, t.scannedRecordsPerSecond = float32(t.writeCount)/WindowSeconds, float32(scannedRecordCount)/WindowSeconds
+	t.averageScanRate = (t.averageScanRate + t.scannedRecordsPerSecond) / 2
 	t.operationCount, t.writeCount, t.requestCount, t.samples = 0, 0, 0, t.samples[:0]
 	return bound, shouldSplit
 }
