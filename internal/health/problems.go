@@ -25,11 +25,12 @@ const (
 	KindOverloaded     Kind = "overloaded"
 	KindInboundBlocked Kind = "inbound_blocked"
 	KindIsolated       Kind = "isolated"
+	KindNoMajority     Kind = "no_majority"
 	KindFlapping       Kind = "flapping"
 )
 
 // NodeKinds holds every kind that FindNodeProblems returns.
-var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindNetworkSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindFlapping}
+var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindNetworkSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindNoMajority, KindFlapping}
 
 // The kinds that need a view of the cluster.
 const (
@@ -47,7 +48,9 @@ const (
 
 // PreventsServing reports whether requests should go to another node. A full or slow node still
 // serves, and those faults can strike every node at once.
-func (k Kind) PreventsServing() bool { return k == KindInboundBlocked || k == KindIsolated }
+func (k Kind) PreventsServing() bool {
+	return k == KindInboundBlocked || k == KindIsolated || k == KindNoMajority
+}
 
 // Problem is a fault that an operator should know of.
 type Problem struct {
@@ -87,9 +90,12 @@ func FindNodeProblems(nodeID uint64, report *pb.HealthReport) (problems []Proble
 		problems = append(problems, NewProblem(KindInboundBlocked, nodeID, "is unreachable at %s from %s; check its firewall, its MTU and --advertise",
 			strings.TrimSpace("its advertised address "+report.BlockedAddress), FormatNodeIDs(report.BlockedNodeIds)))
 	}
-	if report.GetIsIsolated() && len(report.UnreachablePeerIds) == 0 {
+	switch {
+	case report.GetIsAwaitingMajority():
+		problems = append(problems, NewProblem(KindNoMajority, nodeID, "waits for a majority: it reaches other nodes, but serves only while it reaches half of the cluster"))
+	case report.GetIsIsolated() && len(report.UnreachablePeerIds) == 0:
 		problems = append(problems, NewProblem(KindIsolated, nodeID, "is isolated: no other node answers it"))
-	} else if report.GetIsIsolated() {
+	case report.GetIsIsolated():
 		problems = append(problems, NewProblem(KindIsolated, nodeID, "is isolated: all of its %d peers are unreachable", len(report.UnreachablePeerIds)))
 	}
 	if report.GetIsFlapping() {

@@ -44,6 +44,8 @@ type Sample struct {
 	BlockedAddress string
 	// AreProbesUnanswered means that no node answers the requests behind Reachability. It decides the isolation of a node without peers.
 	AreProbesUnanswered bool
+	// IsAwaitingMajority means that the node reaches other nodes, but too few for a lease.
+	IsAwaitingMajority bool
 	// StalledPeerIDs holds the peers with which only small packets pass.
 	StalledPeerIDs []uint64
 	// PeerCount is the number of nodes that share a partition with this one.
@@ -130,6 +132,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 		}
 	}
 	report.IsIsolated = (sample.PeerCount > 0 || sample.AreProbesUnanswered) && len(report.UnreachablePeerIds) == sample.PeerCount
+	report.IsAwaitingMajority = report.IsIsolated && sample.IsAwaitingMajority
 	t.report = report
 	// A worse fault can also be one of the whole cluster. A stall needs no settling, and can recur with every sync.
 	if severity := computeSeverity(report); severity > computeSeverity(previous) && severity != severityStalled {

@@ -42,6 +42,18 @@ func (t *contactTable) copyTimes() map[uint64]time.Time {
 	return maps.Clone(t.times)
 }
 
+func (t *contactTable) hasContactWithin(maxAge time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for _, contactTime := range t.times {
+		if measureElapsed(contactTime, now) < maxAge {
+			return true
+		}
+	}
+	return false
+}
+
 func chooseLater(a, b time.Time) time.Time {
 	if now := time.Now(); measureElapsed(b, now) < measureElapsed(a, now) {
 		return b

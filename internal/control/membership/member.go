@@ -248,6 +248,11 @@ func (m *Member) CheckReadiness() error {
 // MayServe reports whether the node has checked in and holds a lease.
 func (m *Member) MayServe() bool { return m.gate.isOpen(time.Now()) }
 
+// IsAwaitingMajority reports whether the lease has expired although another node has answered recently.
+func (m *Member) IsAwaitingMajority() bool {
+	return m.gate.isLeaseExpired(time.Now()) && m.gossiper.contacts.hasContactWithin(leasePollAge)
+}
+
 // IsReporting reports whether the controller acknowledged this node's last report.
 func (m *Member) IsReporting() bool { return m.reporter.IsReporting() }
 

@@ -100,6 +100,8 @@ type HealthReport struct {
 	UnreachablePeerIds []uint64 `protobuf:"varint,11,rep,packed,name=unreachable_peer_ids,json=unreachablePeerIds,proto3" json:"unreachable_peer_ids,omitempty"`
 	// Every peer is unreachable.
 	IsIsolated bool `protobuf:"varint,12,opt,name=is_isolated,json=isIsolated,proto3" json:"is_isolated,omitempty"`
+	// The cause of is_isolated: other nodes answer, but too few for a lease, without which the node accepts no Raft message.
+	IsAwaitingMajority bool `protobuf:"varint,124,opt,name=is_awaiting_majority,json=isAwaitingMajority,proto3" json:"is_awaiting_majority,omitempty"`
 	// The peers that have repeatedly stopped and returned, as this node sees them.
 	FlappingPeerIds []uint64 `protobuf:"varint,13,rep,packed,name=flapping_peer_ids,json=flappingPeerIds,proto3" json:"flapping_peer_ids,omitempty"`
 	// Several peers say so of this node.
@@ -230,6 +232,13 @@ func (x *HealthReport) GetUnreachablePeerIds() []uint64 {
 func (x *HealthReport) GetIsIsolated() bool {
 	if x != nil {
 		return x.IsIsolated
+	}
+	return false
+}
+
+func (x *HealthReport) GetIsAwaitingMajority() bool {
+	if x != nil {
+		return x.IsAwaitingMajority
 	}
 	return false
 }
@@ -373,7 +382,7 @@ var File_internal_protocol_pb_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xca\x06\n" +
+	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xfc\x06\n" +
 	"\fHealthReport\x12:\n" +
 	"\n" +
 	"disk_space\x18\x01 \x01(\x0e2\x1b.telwick.internal.DiskSpaceR\tdiskSpace\x12(\n" +
@@ -390,7 +399,8 @@ const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	" \x03(\x04R\x10suspectedPeerIds\x120\n" +
 	"\x14unreachable_peer_ids\x18\v \x03(\x04R\x12unreachablePeerIds\x12\x1f\n" +
 	"\vis_isolated\x18\f \x01(\bR\n" +
-	"isIsolated\x12*\n" +
+	"isIsolated\x120\n" +
+	"\x14is_awaiting_majority\x18| \x01(\bR\x12isAwaitingMajority\x12*\n" +
 	"\x11flapping_peer_ids\x18\r \x03(\x04R\x0fflappingPeerIds\x12\x1f\n" +
 	"\vis_flapping\x18\x0e \x01(\bR\n" +
 	"isFlapping\x12'\n" +

@@ -41,6 +41,8 @@ type Cluster interface {
 	IsEvicted(nodeID uint64) bool
 	// MayServe is false while the node may have missed a recovery of its partitions.
 	MayServe() bool
+	// IsAwaitingMajority reports whether the node reaches other nodes, but too few for a lease.
+	IsAwaitingMajority() bool
 	// ListNodes returns the directory's nodes in order of their IDs.
 	ListNodes() []*pb.NodeRecord
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
