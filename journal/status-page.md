@@ -46,3 +46,13 @@ collection from 1,000 real nodes.
 - A list of 151 problems looked like one of 10, because nothing said that it scrolls. Its heading now counts each kind.
 - "No job is running" appeared during an outage, although a job may report to a node that does not answer.
 - The result of a search by key stayed after that partition had split. It now has its time.
+
+## A second trial
+
+| Fault | Cause | Choice | Rejected |
+| --- | --- | --- | --- |
+| Two of five nodes were each "isolated" | 15 s after the majority has gone, a node loses its lease and accepts no Raft message. A probe of 18 s missed that | The node reports `no_majority` if another node still answers its polls | Deriving it in the status: a caller that reaches both sides of a network partition sees no minority, and the log and the metric would stay wrong |
+| A backup flipped between 0% and 100% | A job counted as current up to a lag of 2 s, and a backup's rounds are 5 s apart | Each kind of job has its own limit | |
+| A stalled backup stayed at 99% | Restarted rounds add up their repeated work | The process reports a stall after 15 s without new work | A rate of 0: a search can yield no record, and a restarted round yields some |
+| Data fell after a restart | A new leader reports 0 until its first estimate | The last complete sum, as for a partition without a leader | |
+| The scan rate fell for 30 s | The status showed the balancer's moving average | The last window. The balancer keeps its average | Shortening that average: it would change the balancer's decisions |

@@ -18,6 +18,7 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/jobregistry"
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/server/dashboard"
 	"github.com/telwick/telwick/position"
@@ -31,7 +32,7 @@ const (
 // generateStatus returns a healthy cluster with two jobs. Its partition IDs start at 2.
 func generateStatus(nodeCount, partitionCount uint64) *admin.Status {
 	random := rand.New(rand.NewPCG(1, 1))
-	status := &admin.Status{ClusterID: "generated", PartitionCount: int(partitionCount), Problems: []health.Problem{}, Jobs: []jobregistry.Job{
+	status := &admin.Status{ClusterID: "generated", PartitionCount: int(partitionCount), ReplicaCount: 3, Problems: []health.Problem{}, Jobs: []jobregistry.Job{
 		{ID: "a1", Name: "nightly", Kind: "export", Progress: 0.9999, RecordsPerSecond: 250_000, ProcessCount: 3, SegmentCount: 4},
 		{ID: "b2", Kind: "copy", Progress: 1, MaxRate: 5000, ProcessCount: 1, SegmentCount: 1, LagSeconds: new(2.5)},
 	}}
@@ -82,10 +83,10 @@ func (p *generatedPage) changeStatus(change func(*admin.Status)) {
 }
 
 // callProbe returns the result of a call of a function in testdata/status_page_probes.js.
-func callProbe[Result any](p *generatedPage, call string) Result {
-	p.t.Helper()
-	probes := readRepositoryFile(p.t, "test/operations/testdata/status_page_probes.js")
-	return runAction(p.browser, chromedp.Evaluate[Result](probes+call, chromedp.EvalAwaitPromise))
+func callProbe[Result any](b *browser, call string) Result {
+	b.t.Helper()
+	probes := readRepositoryFile(b.t, "test/operations/testdata/status_page_probes.js")
+	return runAction(b, chromedp.Evaluate[Result](probes+call, chromedp.EvalAwaitPromise))
 }
 
 func TestStatusPageStaysUsableWith1000Nodes(t *testing.T) {
@@ -144,6 +145,7 @@ func TestStatusPageBadgeNamesEachStateWithEnoughContrast(t *testing.T) {
 		{"Healthy", func(*admin.Status) {}},
 		{"Locked", func(s *admin.Status) { s.LockedBy = new("<b>copy</b>") }},
 		{"Read-only", func(s *admin.Status) { s.IsReadOnly = true }},
+		{"Maintenance", func(s *admin.Status) { s.Maintenance = &setting.Maintenance{Zone: "zone-1"} }},
 		{"Degraded", func(s *admin.Status) {
 			s.Problems = []health.Problem{{Kind: health.KindAlarm, Message: "<b>alarm</b>"}}
 		}},
@@ -152,9 +154,9 @@ func TestStatusPageBadgeNamesEachStateWithEnoughContrast(t *testing.T) {
 	} {
 		page.changeStatus(state.change)
 		page.waitForText("#health", "^"+state.badge+"$")
-		require.GreaterOrEqual(t, callProbe[float64](page, `measureContrast("#health")`), 4.5, state.badge)
+		require.GreaterOrEqual(t, callProbe[float64](page.browser, `measureContrast("#health")`), 4.5, state.badge)
 	}
-	require.Regexp(t, `^read-only .* the job "<b>copy</b>" .* <b>alarm</b>$`, page.getText("#problems"))
+	require.Regexp(t, `^maintenance zone zone-1 .* read-only .* the job "<b>copy</b>" .* <b>alarm</b>$`, page.getText("#problems"))
 }
 
 func TestStatusPageListsASlowNodeFirstAfterItsLeadersHaveLeft(t *testing.T) {
@@ -182,17 +184,17 @@ func TestStatusPageRefreshUpdatesDetailsAndKeepsSelectionAndFocus(t *testing.T) 
 
 func TestStatusPageSeparatesLatenciesBesideASpike(t *testing.T) {
 	page := openGeneratedPage(t, generateStatus(3, 2))
-	page.waitForText("#summary", `worst node \d\.\d ms$`)
+	page.waitForText("#summary", `worst node \d\.\d ms node \d$`)
 	page.changeStatus(func(status *admin.Status) { status.Nodes[2].WriteP99Seconds = 4 })
-	page.waitForText("#summary", "worst node 4000.0 ms$")
+	page.waitForText("#summary", "worst node 4000.0 ms node 3$")
 	page.saveScreenshot("latency-spike")
-	require.Greater(t, callProbe[float64](page, "measureAxisDistance(3, 10, 4000)"), 10.0)
+	require.Greater(t, callProbe[float64](page.browser, "measureAxisDistance(3, 10, 4000)"), 10.0)
 }
 
 func TestStatusPageRefreshesSoonAfterASlowReply(t *testing.T) {
 	page := openGeneratedPage(t, generateStatus(3, 2))
 	page.runSteps(chromedp.Navigate(runAction(page.browser, chromedp.Location()) + "assets/status.css")) // A document without scripts.
-	require.Equal(t, []int{1900, 1000}, callProbe[[]int](page, "listRefreshDelays([100, 4000])"))
+	require.Equal(t, []int{1900, 1000}, callProbe[[]int](page.browser, "listRefreshDelays([100, 4000])"))
 }
 
 func TestStatusPageWorksWithOnlyAKeyboard(t *testing.T) {
@@ -228,9 +230,9 @@ func TestStatusPageWorksOnANarrowTouchScreen(t *testing.T) {
 	require.NoError(t, err)
 	page.runSteps(chromedp.EmulateViewport(420, 800, chromedp.EmulateMobile, chromedp.EmulateTouch), chromedp.Tap(chromedp.CSS("#map")))
 	page.waitForText("#partition", "^Partition 3 ")
-	require.Equal(t, status.Jobs[0].Name+" 99.9% export a1 3 / 4 250K unlimited –\n– 100.0% copy b2 1 / 1 0 5K 2.5 s", page.getText("#job-rows tr"))
+	require.Equal(t, status.Jobs[0].Name+" 99.9% export a1 3 / 4 250K unlimited –\n– Following copy b2 1 / 1 0 5K 2.5 s", page.getText("#job-rows tr"))
 	require.Equal(t, 420, evaluateScript[int](page.browser, "document.documentElement.scrollWidth"))
-	offsets := callProbe[[]float64](page, `scrollTableRight("#nodes")`)
+	offsets := callProbe[[]float64](page.browser, `scrollTableRight("#nodes")`)
 	require.Positive(t, offsets[0], "the ID column stays visible")
 	require.Negative(t, offsets[1], "the other columns scroll")
 	page.saveScreenshot("420-px")

@@ -53,5 +53,5 @@ func TestStatusPageDistinguishesRecoveriesAndLostWrites(t *testing.T) {
 	})
 	require.Equal(t, "Lost writes", page.getText("#health"))
 	require.Regexp(t, "^recovery at .*\nlost writes node 2 has quarantined 3 records\ndisk slow", page.getText("#problems li"))
-	require.GreaterOrEqual(t, callProbe[float64](page, `measureContrast("#health")`), 4.5)
+	require.GreaterOrEqual(t, callProbe[float64](page.browser, `measureContrast("#health")`), 4.5)
 }

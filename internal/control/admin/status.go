@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"github.com/telwick/telwick/internal/control/jobregistry"
 	"github.com/telwick/telwick/internal/control/loss"
@@ -69,6 +70,8 @@ type Status struct {
 	Jobs       []jobregistry.Job `json:"jobs"`
 	// DividedTags holds the tags that span partitions, in position order. Their atomic batches fail.
 	DividedTags []DividedTag `json:"divided_tags"`
+	// WriteLatencyTarget is the setting write-latency-target.
+	WriteLatencyTarget time.Duration `json:"-"`
 	// Cuts is oldest first.
 	Cuts []CutStatus `json:"cuts"`
 	// Partitions is what ListPartitions would have returned at the same time.
@@ -123,6 +126,8 @@ type Partition struct {
 	// Size is the leader's estimate of the key and value bytes.
 	Size uint64 `json:"size"`
 	Move *Move  `json:"move,omitempty"`
+	// IsSizePending reports that the leader has yet to estimate Size, as after its restart or a split.
+	IsSizePending bool `json:"-"`
 	// IsUnderReplicated is set only by GetStatus and ListPartitions.
 	IsUnderReplicated bool `json:"-"`
 }

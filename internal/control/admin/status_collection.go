@@ -192,6 +192,7 @@ func (s *statusCollection) summarize() *Status {
 		Cuts: s.listCuts(), ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
 	status.ClusterName, status.Maintenance, status.ReplicaCount = s.findClusterName(), s.getMaintenance(), setting.Replicas.Get(s.table)
 	status.FeatureLevel, status.MaxFeatureLevel = s.table.GetFeatureLevels().GetActive(), setting.MaxFeatureLevel.GetText(s.table)
+	status.WriteLatencyTarget = setting.WriteLatencyTarget.Get(s.table)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {
 		partition := describePartition(route.Partition, s.findLeader(route.Partition))
@@ -314,6 +315,7 @@ func describePartition(descriptor *pb.Descriptor, leader *pb.ReplicaReport) Part
 	partition := Partition{
 		ID: descriptor.GetPartitionId(), Start: interval.Start, End: interval.End, Epoch: descriptor.GetEpoch(),
 		Leader: leader.GetRoute().GetLeaderNodeId(), Replicas: descriptor.ListVoterNodeIDs(), Size: leader.GetSize(),
+		IsSizePending: leader != nil && !leader.HasSize,
 	}
 	slices.Sort(partition.Replicas)
 	if descriptor.GetMove() != nil {

@@ -65,3 +65,9 @@ func TestRecoveredLeaderPrecedesAReplacedLeaderWithAHigherTerm(t *testing.T) {
 		require.EqualValues(t, 2, s.leaders[2].Route.LeaderNodeId, "answers in the order %v", nodeIDs)
 	}
 }
+
+func TestSizeIsPendingUntilTheLeaderHasEstimatedIt(t *testing.T) {
+	descriptor := pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3})
+	require.True(t, describePartition(descriptor, &pb.ReplicaReport{IsLeader: true}).IsSizePending)
+	require.False(t, describePartition(descriptor, &pb.ReplicaReport{IsLeader: true, HasSize: true}).IsSizePending)
+}

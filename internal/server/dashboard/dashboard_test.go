@@ -90,7 +90,7 @@ func TestViewersShareAReportForOneSecond(t *testing.T) {
 	})
 }
 
-func TestDataSizeDoesNotFallWhileAPartitionHasNoLeader(t *testing.T) {
+func TestDataSizeDoesNotFallWhileAPartitionHasNoLeaderOrNoEstimate(t *testing.T) {
 	runWithSite(t, func(t *testing.T, s *testSite) {
 		first := &s.status.Partitions[0]
 		first.Leader, first.Size = 0, 0
@@ -99,6 +99,8 @@ func TestDataSizeDoesNotFallWhileAPartitionHasNoLeader(t *testing.T) {
 		complete := s.fetchReportAfter(time.Second)
 		require.Equal(t, &dataSize{750, complete.Time}, complete.DataSize)
 		first.Leader, first.Size = 0, 0
+		require.Equal(t, complete.DataSize, s.fetchReportAfter(time.Second).DataSize)
+		first.Leader, first.IsSizePending = 1, true
 		require.Equal(t, complete.DataSize, s.fetchReportAfter(time.Second).DataSize)
 	})
 }

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/telwick/telwick/internal/control/admin"
@@ -13,8 +14,12 @@ type report struct {
 	// Time is the end of the status collection.
 	Time       time.Time   `json:"time"`
 	Partitions []partition `json:"partitions"`
-	// DataSize is from the latest report in which every partition had a leader, or nil.
+	// DataSize is from the latest report in which every partition had a size, or nil.
 	DataSize *dataSize `json:"data_size"`
+	// WriteLatencyTargetMs is 0 if the setting is.
+	WriteLatencyTargetMs float64 `json:"write_latency_target_ms"`
+	// EventsStartTime is that of the node's first report.
+	EventsStartTime time.Time `json:"events_start_time"`
 	// Events and Recoveries hold the newest first.
 	Events     []event    `json:"events"`
 	Recoveries []recovery `json:"recoveries"`
@@ -28,6 +33,7 @@ type partition struct {
 	Leader            uint64      `json:"leader"`
 	Replicas          []uint64    `json:"replicas"`
 	Size              uint64      `json:"size"`
+	IsSizePending     bool        `json:"size_pending,omitempty"`
 	Move              *admin.Move `json:"move,omitempty"`
 	IsUnderReplicated bool        `json:"under_replicated,omitempty"`
 }
@@ -40,8 +46,9 @@ type dataSize struct {
 // buildReport returns the successor of previous.
 func buildReport(previous *report, status *admin.Status) *report {
 	next := &report{Status: status, Time: time.Now(), Partitions: make([]partition, len(status.Partitions)), DataSize: previous.DataSize}
+	next.WriteLatencyTargetMs, next.EventsStartTime = 1000*status.WriteLatencyTarget.Seconds(), cmp.Or(previous.EventsStartTime, next.Time)
 	for i, p := range status.Partitions {
-		next.Partitions[i] = partition{p.ID, position.Interval{End: p.Start}.Fraction(), p.Leader, p.Replicas, p.Size, p.Move, p.IsUnderReplicated}
+		next.Partitions[i] = partition{p.ID, position.Interval{End: p.Start}.Fraction(), p.Leader, p.Replicas, p.Size, p.IsSizePending, p.Move, p.IsUnderReplicated}
 	}
 	if size, isComplete := sumSizes(status.Partitions); isComplete {
 		next.DataSize = &dataSize{size, next.Time}
@@ -50,10 +57,10 @@ func buildReport(previous *report, status *admin.Status) *report {
 	return next
 }
 
-// sumSizes reports false if a partition has no leader, since only a leader reports the size.
+// sumSizes reports false unless each partition has a leader that has estimated its size.
 func sumSizes(partitions []admin.Partition) (size uint64, isComplete bool) {
 	for _, p := range partitions {
-		if p.Leader == 0 {
+		if p.Leader == 0 || p.IsSizePending {
 			return 0, false
 		}
 		size += p.Size

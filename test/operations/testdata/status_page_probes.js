@@ -14,8 +14,19 @@ function measureContrast(selector) {
 // Returns the pixels between lowMs and highMs on a latency axis that includes maxMs.
 async function measureAxisDistance(lowMs, highMs, maxMs) {
   const { countDecades, drawAxes } = await import("/assets/axes.js");
-  const { latencyToY } = drawAxes("history", countDecades(maxMs), String);
+  const { latencyToY } = drawAxes("history", countDecades(maxMs), 0, String);
   return latencyToY(lowMs) - latencyToY(highMs);
+}
+
+// Redraws the canvases, and returns the texts on that with id.
+function listCanvasTexts(id) {
+  const context = document.getElementById(id).getContext("2d");
+  const texts = [];
+  context.fillText = (text) => texts.push(String(text));
+  window.dispatchEvent(new Event("resize"));
+  delete context.fillText;
+  window.dispatchEvent(new Event("resize"));
+  return texts;
 }
 
 // Polls on a fake clock, with replies that take replyDurationsMs. Returns the delay after each reply.

@@ -2,7 +2,6 @@
 
 import { getColor, prepareCanvas } from "./canvas.js";
 
-export const WRITE_P99_TARGET_MS = 10;
 // The latency axis starts at 10 ** MIN_EXPONENT ms.
 const MIN_EXPONENT = -1;
 
@@ -15,9 +14,9 @@ export function findRateLimit(maxRate, stepCount) {
   return stepCount * magnitude * [1, 2, 3, 5, 10].find((factor) => factor * magnitude >= minStep);
 }
 
-// formatX and the optional formatRight label a fraction of their axis. Returns the context, and functions
-// from fractions and from a latency to pixels.
-export function drawAxes(id, decadeCount, formatX, formatRight) {
+// formatX and the optional formatRight label a fraction of their axis. A targetMs of 0 draws no target.
+// Returns the context, and functions from fractions and from a latency to pixels.
+export function drawAxes(id, decadeCount, targetMs, formatX, formatRight) {
   const { context, width, height } = prepareCanvas(id);
   const toX = (fraction) => 52 + fraction * (width - 104);
   const toY = (fraction) => height - 22 - fraction * (height - 32);
@@ -32,7 +31,11 @@ export function drawAxes(id, decadeCount, formatX, formatRight) {
     if (formatRight) drawText(formatRight(decade / decadeCount), toX(1) + 6, y + 4, "left");
   }
   for (const fraction of [0, 0.25, 0.5, 0.75, 1]) drawText(formatX(fraction), toX(fraction), height - 5, "center");
-  drawRule(latencyToY(WRITE_P99_TARGET_MS), "down");
-  drawText("target", toX(0) + 4, latencyToY(WRITE_P99_TARGET_MS) - 4, "left");
+  if (targetMs > 0) {
+    drawRule(latencyToY(targetMs), "down");
+    // The label takes the side that usually has no data.
+    const [x, textAlign] = formatRight ? [toX(0) + 4, "left"] : [toX(1), "right"];
+    drawText(`target ${Number(targetMs.toPrecision(6))} ms`, x, latencyToY(targetMs) - 4, textAlign);
+  }
   return { context, toX, toY, latencyToY };
 }

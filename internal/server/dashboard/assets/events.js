@@ -19,6 +19,7 @@ function createEventItem({ after, before, kind, partition_id: partitionId, messa
   );
 }
 
-export function renderEvents(events) {
-  updateChildren("events", ...(events.length > 0 ? events.map(createEventItem) : [createElement("li", {}, "None seen.")]));
+export function renderEvents(events, startTime) {
+  updateChildren("events", ...events.map(createEventItem));
+  updateChildren("events-start", `${events.length > 0 ? "Recorded" : "None"} since ${formatTime(startTime)}, when this node's page was first opened after its start.`);
 }

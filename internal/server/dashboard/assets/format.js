@@ -20,7 +20,7 @@ export function formatTime(time) {
 }
 
 // Returns the first items with separators between them, and the count of the others.
-export function formatList(items, formatItem = String) {
-  const parts = items.slice(0, MAX_LIST_ITEMS).flatMap((item) => [", ", formatItem(item)]).slice(1);
-  return items.length > MAX_LIST_ITEMS ? [...parts, ` and ${items.length - MAX_LIST_ITEMS} more`] : parts;
+export function formatList(items, formatItem = String, maxCount = MAX_LIST_ITEMS) {
+  const parts = items.slice(0, maxCount).flatMap((item) => [", ", formatItem(item)]).slice(1);
+  return items.length > maxCount ? [...parts, ` and ${items.length - maxCount} more`] : parts;
 }

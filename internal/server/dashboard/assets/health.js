@@ -2,6 +2,7 @@
 
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatKind, formatList, formatTime } from "./format.js";
+import { createNodeButton } from "./node-table.js";
 import { listRecentLosses } from "./recoveries.js";
 
 const MAX_PROBLEMS = 100;
@@ -21,7 +22,7 @@ function listNotices(report) {
   return [
     ["waiting", describeIds(report.awaited_node_ids, (ids) => `recovering replicas wait for nodes ${ids}`)],
     ["waiting", describeIds(report.waiting_sole_voter_partition_ids, (ids) => `the only voter of partitions ${ids} waits`)],
-    ["maintenance", report.maintenance && `zone ${report.maintenance.zone} is not repaired until ${formatTime(report.maintenance.end_time)}, or telwick cluster maintenance stop`],
+    ["maintenance", report.maintenance && `zone ${report.maintenance.zone} is in maintenance until ${formatTime(report.maintenance.end_time)}, and its nodes are not replaced; telwick cluster maintenance stop ends that`],
     ["read-only", report.read_only && "partitions refuse writes until telwick cluster set read-only off"],
     ["locked", report.locked_by !== null && `the job "${report.locked_by}" copies to this cluster, and other writes to its partitions fail`],
   ].filter(([, message]) => message).map(([kind, message]) => ({ kind, node_id: 0, message }));
@@ -41,7 +42,9 @@ function classifyHealth(report, notices) {
 
 function createProblemItem({ kind, node_id: nodeId, message }) {
   const badge = createElement("span", { class: `badge ${SEVERE_KINDS.has(kind) ? "down" : "degraded"}` }, formatKind(kind));
-  return createElement("li", { "data-key": `${kind} ${nodeId}` }, badge, ` ${message}`);
+  const subject = `node ${nodeId}`;
+  const parts = message.startsWith(`${subject} `) ? [createNodeButton(nodeId), message.slice(subject.length)] : [message];
+  return createElement("li", { "data-key": `${kind} ${nodeId}` }, badge, " ", ...parts);
 }
 
 export function renderHealth(report) {

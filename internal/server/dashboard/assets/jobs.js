@@ -5,12 +5,19 @@ import { NO_VALUE, formatCount, formatRate } from "./format.js";
 
 const MAX_JOB_ROWS = 50;
 
-function createJobRow(job) {
+// A job with a lag follows changes, and has no end. Its progress is that of one round.
+function describeProgress(job) {
   // An unfinished job must not round to 100%.
-  const percentage = job.progress < 1 ? Math.min(job.progress * 100, 99.9) : 100;
+  const percentage = `${(job.progress < 1 ? Math.min(job.progress * 100, 99.9) : 100).toFixed(1)}%`;
+  if (job.lag_seconds === undefined) return [createElement("progress", { value: job.progress, "aria-label": "Progress" }), percentage];
+  if (job.stalled) return [createElement("i", { class: "down" }), "Stalled"];
+  return job.progress < 1 ? [createElement("i", { class: "degraded" }), `Behind, round at ${percentage}`] : [createElement("i", { class: "up" }), "Following"];
+}
+
+function createJobRow(job) {
   return createRow(job.id, [
     job.name || NO_VALUE,
-    [createElement("progress", { value: job.progress, "aria-label": "Progress" }), `${percentage.toFixed(1)}%`],
+    describeProgress(job),
     job.kind,
     job.id,
     `${job.process_count} / ${job.segment_count}`,

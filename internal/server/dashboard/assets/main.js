@@ -1,6 +1,7 @@
 // Connects the reports to the sections of the page.
 
 import { renderCharts } from "./charts.js";
+import { renderCuts } from "./cuts.js";
 import { renderEvents } from "./events.js";
 import { renderHealth, renderStaleNotice } from "./health.js";
 import { renderJobs } from "./jobs.js";
@@ -21,10 +22,11 @@ function renderReport(report) {
   renderSummary(report, nodes);
   renderJobs(report.jobs ?? [], nodes);
   renderPartitions(report);
-  renderCharts(nodes);
-  renderNodes(nodes);
+  renderCharts(nodes, report.write_latency_target_ms);
+  renderNodes(nodes, report.partitions);
+  renderCuts(report.cuts ?? [], nodes);
   renderRecoveries(report.recoveries);
-  renderEvents(report.events);
+  renderEvents(report.events, report.events_start_time);
 }
 
 pollReports(renderReport, (reason) => renderStaleNotice(reason, latest));

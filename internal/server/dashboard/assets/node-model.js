@@ -18,6 +18,7 @@ export function describeNodes(report) {
     const faults = (problemsByNodeId.get(node.id) ?? []).map((problem) => formatKind(problem.kind));
     if (node.recovering_replica_count > 0) faults.push("recovering");
     const states = new Set(node.state === "up" && faults.length > 0 ? faults : [node.state, ...faults]);
+    if (node.zone === report.maintenance?.zone && node.state !== "removed") states.add("maintenance");
     return {
       ...node,
       hasAnswered,
@@ -30,4 +31,6 @@ export function describeNodes(report) {
 }
 
 export const sumScanRates = (nodes) => nodes.reduce((total, node) => total + node.scanned_records_per_second, 0);
+// Returns undefined if no node has recent writes.
+export const findSlowestNode = (nodes) => nodes.filter((node) => node.latencyMs > 0).sort((a, b) => b.latencyMs - a.latencyMs)[0];
 export const findWorstLatencyMs = (items) => Math.max(0, ...items.map((item) => item.latencyMs));

@@ -19,6 +19,15 @@ function groupIntervalsByColor(partitions, unavailableIds) {
   return groups;
 }
 
+// Writes the ID into each partition that is wide enough.
+function drawLabels(context, partitions, width, height) {
+  Object.assign(context, { fillStyle: "#000", textAlign: "center" });
+  partitions.forEach(({ id }, index) => {
+    const [left, right] = getInterval(partitions, index).map((fraction) => fraction * width);
+    if (context.measureText(id).width + 4 <= right - left) context.fillText(id, (left + right) / 2, height / 2 + 4);
+  });
+}
+
 // Outlines the partition at selectedIndex, unless that is -1.
 export function drawMap(partitions, unavailableIds, selectedIndex) {
   const rowCount = getRowCount(partitions);
@@ -39,6 +48,7 @@ export function drawMap(partitions, unavailableIds, selectedIndex) {
     context.fillStyle = getColor(color);
     for (const interval of intervals) drawInterval(interval, color.startsWith("up") ? 1 : 3, "fillRect");
   }
+  if (rowCount === 1) drawLabels(context, partitions, width, rowHeight);
   Object.assign(context, { strokeStyle: getColor("text"), lineWidth: 3 });
   if (selectedIndex >= 0) drawInterval(getInterval(partitions, selectedIndex), 5, "strokeRect");
 }

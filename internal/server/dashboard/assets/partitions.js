@@ -22,7 +22,7 @@ function describePartition(id) {
   return [
     `Partition ${id}`,
     `starts at ${(partition.start * 100).toFixed(3)}%`,
-    partition.leader ? formatSize(partition.size) : "size unknown",
+    partition.leader && !partition.size_pending ? formatSize(partition.size) : "size unknown",
     `leader ${partition.leader || "none"}`,
     `replicas on nodes ${partition.replicas.join(", ")}`,
     unavailableIds.has(id) ? "unavailable" : partition.under_replicated && "under-replicated",
