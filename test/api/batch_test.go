@@ -25,7 +25,7 @@ func encodeAtomicBatch(mutations ...string) string {
 }
 
 type httpBatchResult struct {
-	Error            struct{ Code string }
+	Error            struct{ Code, Message string }
 	Versions, Values []any
 	FailedIndexes    []int    `json:"failed_indexes"`
 	FailureReasons   []string `json:"failure_reasons"`
@@ -55,7 +55,7 @@ func TestHTTPBatchAppliesTheMutationsThatDoNotFail(t *testing.T) {
 	result := c.sendBatch(t, http.StatusPreconditionFailed, encodeBatch(
 		encodeMutation(prefix+"text", fmt.Sprintf(`"value": "YQ==", "if_version": "%d"`, version)),
 		encodeMutation(prefix+"absent", `"value": "YQ==", "if_version": "0"`),
-		encodeMutation(prefix+"counter", `"add": -9007199254740993, "if_absent": true, "if_version": null`),
+		encodeMutation(prefix+"counter", `"add": -9007199254740993, "if_absent": true`),
 		encodeMutation(prefix+"max", `"add": "1"`), encodeMutation(prefix+"other", `"add": "1"`)))
 	require.Equal(t, "condition_failed", result.Error.Code)
 	require.Equal(t, []int{1, 3, 4}, result.FailedIndexes)
@@ -64,6 +64,21 @@ func TestHTTPBatchAppliesTheMutationsThatDoNotFail(t *testing.T) {
 	require.Equal(t, []any{nil, nil, "-9007199254740993", nil, nil}, result.Values)
 	c.requireValue(t, prefix+"text", "a")
 	c.requireAbsent(t, prefix+"absent")
+}
+
+// The versions and values of a response contain nulls, which a caller can send back.
+func TestHTTPBatchRefusesANullVersionOrAddend(t *testing.T) {
+	t.Parallel()
+	c, tag := getSharedCluster(t, false), "{"+rand.Text()+"}"
+	c.putOverHTTP(t, tag+"a", "old")
+	for _, field := range []string{"if_version", "add"} {
+		mutations := []string{encodePut(tag+"b", "new"), encodeMutation(tag+"a", fmt.Sprintf(`"value": "YQ==", %q: null`, field))}
+		for _, body := range []string{encodeBatch(mutations...), encodeAtomicBatch(mutations...)} {
+			require.Contains(t, c.sendBatch(t, http.StatusBadRequest, body).Error.Message, "mutation 1: "+field+" is null")
+		}
+	}
+	c.requireValue(t, tag+"a", "old")
+	c.requireAbsent(t, tag+"b")
 }
 
 func TestHTTPAtomicBatchAppliesAllMutationsOrNone(t *testing.T) {

@@ -128,13 +128,13 @@ func (r *mutationTextReader) Read(buffer []byte) (int, error) {
 }
 
 type jsonMutation struct {
-	Key       []byte          `json:"key"`
-	Value     []byte          `json:"value"`
-	Delete    bool            `json:"delete"`
-	IfVersion *jsontext.Value `json:"if_version"`
-	IfAbsent  bool            `json:"if_absent"`
-	CheckOnly bool            `json:"check_only"`
-	Add       *jsontext.Value `json:"add"`
+	Key       []byte         `json:"key"`
+	Value     []byte         `json:"value"`
+	Delete    bool           `json:"delete"`
+	IfVersion jsontext.Value `json:"if_version"`
+	IfAbsent  bool           `json:"if_absent"`
+	CheckOnly bool           `json:"check_only"`
+	Add       jsontext.Value `json:"add"`
 }
 
 func decodeMutation(decoder *jsontext.Decoder) (kvclient.Mutation, error) {
@@ -153,14 +153,15 @@ func decodeMutation(decoder *jsontext.Decoder) (kvclient.Mutation, error) {
 		IfVersion: convertIfVersion(version), IfAbsent: m.IfAbsent, CheckOnly: m.CheckOnly, Add: addend}, cmp.Or(versionErr, addendErr)
 }
 
-// parseInteger accepts a JSON string or number, and returns nil if text is.
-func parseInteger[T int64 | uint64](name string, text *jsontext.Value, parse func(string, int, int) (T, error)) (*T, error) {
+// parseInteger accepts a JSON string or number, and returns nil for an omitted field. It refuses null, which would
+// turn a null version of an earlier response into an unconditional write.
+func parseInteger[T int64 | uint64](name string, text jsontext.Value, parse func(string, int, int) (T, error)) (*T, error) {
 	if text == nil {
 		return nil, nil
 	}
-	integer, err := parse(strings.Trim(string(*text), `"`), 10, 64)
+	integer, err := parse(strings.Trim(string(text), `"`), 10, 64)
 	if err != nil {
-		return nil, fmt.Errorf(`%s is %.40s; expected a decimal %T, such as "42"`, name, *text, integer)
+		return nil, fmt.Errorf(`%s is %.40s; expected a decimal %T, such as "42"`, name, text, integer)
 	}
 	return &integer, nil
 }
