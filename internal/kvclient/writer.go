@@ -13,6 +13,8 @@ type Writer struct {
 	LockGeneration uint64
 	// Grant, unless it is nil, makes a write apply only while the process holds its segment of a job.
 	Grant *Grant
+	// RequiresUniqueIfAbsentKey makes a batch refuse a repeated key with IfAbsent, as it does one with IfVersion or Add.
+	RequiresUniqueIfAbsentKey bool
 }
 
 // Batch is Client.Batch.

@@ -69,3 +69,11 @@ def test_invalid_commit_has_no_effect(client: telwick.Client, invalid: Mutation)
         client.commit([Mutation("{u}/a", "1"), invalid])
     assert raised.value.code == "invalid_argument"
     assert list(client.scan()) == []
+
+
+def test_write_batch_refuses_a_repeated_key_with_if_absent(client: telwick.Client) -> None:
+    client.put("key", "old")
+    with pytest.raises(telwick.Error, match="mutations 0 and 1 have the same key") as raised:
+        client.write_batch([Mutation("key", "first"), Mutation("key", "second", if_absent=True)])
+    assert raised.value.code == "invalid_argument"
+    assert [record.value for record in client.scan()] == [b"old"]

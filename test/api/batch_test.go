@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/testcluster"
@@ -79,6 +80,27 @@ func TestHTTPBatchRefusesANullVersionOrAddend(t *testing.T) {
 	}
 	c.requireValue(t, tag+"a", "old")
 	c.requireAbsent(t, tag+"b")
+}
+
+func TestOnlyTheGoClientAcceptsARepeatedKeyWithIfAbsent(t *testing.T) {
+	t.Parallel()
+	c, key := getSharedCluster(t, false), rand.Text()
+	c.putOverHTTP(t, key, "old")
+	store := telwickv1.NewKeyValueClient(c.dialGRPC(t, 0))
+	for _, ifAbsent := range [][2]bool{{false, true}, {true, false}, {true, true}} {
+		var encoded []string
+		request := &telwickv1.BatchRequest{}
+		for _, isConditional := range ifAbsent {
+			encoded = append(encoded, encodeMutation(key, fmt.Sprintf(`"value": "YQ==", "if_absent": %t`, isConditional)))
+			request.Mutations = append(request.Mutations, &telwickv1.Mutation{Key: []byte(key), IfAbsent: isConditional})
+		}
+		require.Contains(t, c.sendBatch(t, http.StatusBadRequest, encodeBatch(encoded...)).Error.Message, "mutations 0 and 1 have the same key")
+		require.Equal(t, codes.InvalidArgument, getCode(store.Batch(t.Context(), request)))
+	}
+	result, err := c.newClient(t).Batch(t.Context(), []client.Mutation{{Key: []byte(key)}, {Key: []byte(key), IfAbsent: true}})
+	require.NoError(t, err)
+	require.Equal(t, 1, result.SkippedCount)
+	c.requireValue(t, key, "old")
 }
 
 func TestHTTPAtomicBatchAppliesAllMutationsOrNone(t *testing.T) {

@@ -36,7 +36,7 @@ func (g *Gateway) writeBatch(ctx context.Context, request batchRequest) (kvclien
 	if request.isAtomic {
 		return store.Commit(ctx, request.mutations)
 	}
-	return store.Batch(ctx, request.mutations)
+	return kvclient.Writer{Client: store, RequiresUniqueIfAbsentKey: true}.Batch(ctx, request.mutations)
 }
 
 func classifyFailure(failure kvclient.Failure) telwickv1.FailureReason {

@@ -706,7 +706,7 @@ func (x *Mutation) GetAdd() int64 {
 
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 10,000, with up to 16 MiB of keys and values. The last mutation of a key wins, but a key with if_version or add must occur once.
+	// Up to 10,000, with up to 16 MiB of keys and values. The last mutation of a key wins, but a key with a condition or add must occur once.
 	Mutations []*Mutation `protobuf:"bytes,1,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Needs up to 1,000 mutations and 4 MiB, with distinct keys of one {tag}.
 	Atomic bool `protobuf:"varint,2,opt,name=atomic,proto3" json:"atomic,omitempty"`
