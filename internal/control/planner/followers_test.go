@@ -77,9 +77,7 @@ func TestNoiseInSizesDoesNotKeepLeadershipsMoving(t *testing.T) {
 
 func TestLeadershipsOfAnyClusterReachAFixedPoint(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 0, 6).Draw(t, "zones")
-		place := initialPlacements[rapid.SampledFrom([]string{"ring", "scattered"}).Draw(t, "placement")]
-		s := newSimulationWith(place, rapid.Uint64().Draw(t, "seed"), rapid.IntRange(3, 30).Draw(t, "nodes"), rapid.IntRange(1, 200).Draw(t, "partitions"), zones...)
+		s := drawSimulation(t, 3, 30, 200)
 		s.ReplicaCount = rapid.SampledFrom([]int{3, 5}).Draw(t, "replicas")
 		s.assignRacks(rapid.IntRange(0, 3).Draw(t, "racks"))
 		skew, scanRate := rapid.SampledFrom([]uint{1, 4, 30}).Draw(t, "skew"), rapid.SampledFrom([]float64{0, 1e4, 1e6}).Draw(t, "scanRate")

@@ -49,16 +49,20 @@ func TestRepairOfALostZoneLeavesHeadroom(t *testing.T) {
 }
 
 func TestRepairOfAWidespreadLossWithoutZonesLeavesHeadroom(t *testing.T) {
-	s := newSimulation(1, 12, 240)
-	s.IsBalancing = false
-	s.fillNodes(0.8)
-	for _, nodeID := range []uint64{1, 2, 3} {
-		s.destroyNode(nodeID)
-	}
-	s.settle(t)
-	assert.NotZero(t, Plan(s.State).WithheldRepairCount)
-	for _, n := range s.Nodes {
-		assert.True(t, n.IsDown || float64(n.AvailableBytes) >= headroomFraction*float64(n.CapacityBytes), "node %d", n.ID)
+	for name, lostIDs := range map[string][]uint64{"ring": {1, 2, 3}, "scattered": {1, 5, 9}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulationWith(initialPlacements[name], 1, 12, 240)
+			s.IsBalancing = false
+			s.fillNodes(0.8)
+			for _, nodeID := range lostIDs {
+				s.destroyNode(nodeID)
+			}
+			s.settle(t)
+			assert.NotZero(t, Plan(s.State).WithheldRepairCount)
+			for _, n := range s.Nodes {
+				assert.True(t, n.IsDown || float64(n.AvailableBytes) >= headroomFraction*float64(n.CapacityBytes), "node %d", n.ID)
+			}
+		})
 	}
 }
 

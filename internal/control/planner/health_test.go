@@ -99,8 +99,7 @@ func TestDrainingNodeReceivesTheReplicasThatNoOtherCanTake(t *testing.T) {
 
 func TestAnyDegradedClusterSettles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c"}), 0, 4).Draw(t, "zones")
-		s := newSimulation(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(4, 12).Draw(t, "nodes"), rapid.IntRange(1, 60).Draw(t, "partitions"), zones...)
+		s := drawSimulation(t, 4, 12, 60)
 		for i := range s.Nodes {
 			n := &s.Nodes[i]
 			n.CapacityBytes = rapid.Uint64Range(0, 20).Draw(t, "capacity") << 30

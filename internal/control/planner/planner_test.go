@@ -200,8 +200,7 @@ func TestNoiseInSizesDoesNotKeepReplicasMoving(t *testing.T) {
 
 func TestAnyClusterSettlesWithEveryReplicaOnALiveNode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 0, 6).Draw(t, "zones")
-		s := newSimulation(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(4, 20).Draw(t, "nodes"), rapid.IntRange(1, 100).Draw(t, "partitions"), zones...)
+		s := drawSimulation(t, 4, 20, 100)
 		for i := range s.Partitions {
 			s.Partitions[i].Size >>= s.random.UintN(rapid.SampledFrom([]uint{1, 4, 30}).Draw(t, "skew"))
 		}

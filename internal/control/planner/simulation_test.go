@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -31,6 +32,14 @@ type simulation struct {
 // newSimulation founds a cluster whose partition sizes are uniform from 128 to 256 MiB, as splits leave them.
 func newSimulation(seed uint64, nodeCount, partitionCount int, zones ...string) *simulation {
 	return newSimulationWith(PlaceRing, seed, nodeCount, partitionCount, zones...)
+}
+
+// drawSimulation founds a cluster of minNodeCount to maxNodeCount nodes, with any zones and either initial placement.
+func drawSimulation(t *rapid.T, minNodeCount, maxNodeCount, maxPartitionCount int) *simulation {
+	zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 0, 6).Draw(t, "zones")
+	place := initialPlacements[rapid.SampledFrom([]string{"ring", "scattered"}).Draw(t, "placement")]
+	nodeCount, partitionCount := rapid.IntRange(minNodeCount, maxNodeCount).Draw(t, "nodes"), rapid.IntRange(1, maxPartitionCount).Draw(t, "partitions")
+	return newSimulationWith(place, rapid.Uint64().Draw(t, "seed"), nodeCount, partitionCount, zones...)
 }
 
 func newSimulationWith(place func([]Node, int) [][]uint64, seed uint64, nodeCount, partitionCount int, zones ...string) *simulation {

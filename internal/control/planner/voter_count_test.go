@@ -123,8 +123,7 @@ func TestVoterCountNeverLowersAvailability(t *testing.T) {
 
 func TestAnyClusterSettlesWithAnOddVoterCount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 0, 6).Draw(t, "zones")
-		s := newSimulation(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(3, 16).Draw(t, "nodes"), rapid.IntRange(1, 60).Draw(t, "partitions"), zones...)
+		s := drawSimulation(t, 3, 16, 60)
 		s.assignRacks(rapid.IntRange(0, 3).Draw(t, "racks"))
 		if rapid.Bool().Draw(t, "isSmall") {
 			s.fillNodes(0.6)
