@@ -182,6 +182,7 @@ func TestFollowerStoresRoundsWithoutCutsAndReturnsToCuts(t *testing.T) {
 							lostIDs = ids[:2]
 						}
 					}
+					require.Len(t, lostIDs, 2, "no data partition can lose its quorum alone")
 				}
 				lossTime := time.Now()
 				for _, id := range lostIDs {
