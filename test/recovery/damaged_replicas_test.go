@@ -151,6 +151,22 @@ func TestIdleReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 	})
 }
 
+func TestReplicasRepairEachOtherAfterOneGetOfEachDamagedValue(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{})
+		for index := range c.Nodes {
+			key := findDamagedKey(values, index)
+			record, err := c.Store.Get(c.newTimeoutContext(time.Second), []byte(key))
+			require.NoError(c, err)
+			require.Equal(c, values[key], record.Value)
+		}
+		time.Sleep(2 * time.Second)
+		require.Positive(c, c.SumMetric("telwick_patches_installed_total"))
+		require.Zero(c, c.countAlarms())
+		c.requireRepair(values, 3)
+	})
+}
+
 func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{replacesDisk: true})
