@@ -29,7 +29,6 @@ func putTag(c *virtualcluster.Cluster, tag string, keyCount int) {
 	require.NoError(c, err)
 }
 
-// setSetting waits until every node has the value.
 func locateKey(c *virtualcluster.Cluster, key []byte) admin.Partition {
 	partition, err := c.Admin.LocatePartition(c.Context(), key)
 	require.NoError(c, err)
