@@ -23,7 +23,7 @@ func TestVotersThatShareAZoneGetDifferentRacks(t *testing.T) {
 		"five replicas": func(s *simulation) { s.ReplicaCount = 5 },
 		"a lost zone":   func(s *simulation) { s.destroyZone("c") },
 	} {
-		s := newSimulation(1, 36, 216, "a", "b", "c")
+		s := newSimulation(36, 216, "a", "b", "c")
 		s.assignRacks(3)
 		s.settle(t)
 		s.IsBalancing = false
@@ -42,7 +42,7 @@ func TestVotersThatShareAZoneGetDifferentRacks(t *testing.T) {
 
 func TestRacksThatAreNamedLaterAreSeparated(t *testing.T) {
 	for _, zones := range [][]string{nil, {"a"}, {"a", "b"}, {"a", "b", "c"}} {
-		s := newSimulation(1, 30, 180, zones...)
+		s := newSimulation(30, 180, zones...)
 		s.ReplicaCount = 5
 		s.settle(t)
 		zoneCount := s.countZones()
@@ -55,7 +55,7 @@ func TestRacksThatAreNamedLaterAreSeparated(t *testing.T) {
 }
 
 func TestZonesOutweighRacks(t *testing.T) {
-	s := newSimulation(1, 12, 72, "a", "b", "c")
+	s := newSimulation(12, 72, "a", "b", "c")
 	for i := range s.Nodes {
 		if s.Nodes[i].Zone != "a" {
 			s.Nodes[i].Rack = "only"

@@ -26,7 +26,7 @@ func (s *simulation) countActiveFollowers() (meanCount float64, maxLeaderCount i
 func TestEachNodeOfANewClusterIsActiveForOneLeader(t *testing.T) {
 	for _, zones := range [][]string{nil, {"a", "b", "c"}, {"c", "b", "a"}, {"a", "a", "b", "b", "c", "c"}} {
 		for _, nodeCount := range []int{6, 12, 600} {
-			followerCount, leaderCount := newSimulation(1, nodeCount, 6*nodeCount, zones...).countActiveFollowers()
+			followerCount, leaderCount := newSimulation(nodeCount, 6*nodeCount, zones...).countActiveFollowers()
 			assert.Equal(t, 1.0, followerCount, "%d nodes in zones %v", nodeCount, zones)
 			if len(zones) == 3 {
 				assert.Equal(t, 1, leaderCount, "%d nodes in zones %v", nodeCount, zones)

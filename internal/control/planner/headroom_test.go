@@ -25,7 +25,7 @@ func (s *simulation) countUnrepaired(partitions []Partition) (count int) {
 func TestRepairOfALostZoneLeavesHeadroom(t *testing.T) {
 	for _, nodeCount := range []int{6, 9, 60} {
 		for usedFraction, shouldFit := range map[float64]bool{0.5: true, 0.7: false, 0.95: false} {
-			s := newSimulation(1, nodeCount, 20*nodeCount, "a", "b", "c")
+			s := newSimulation(nodeCount, 20*nodeCount, "a", "b", "c")
 			s.IsBalancing = false
 			s.fillNodes(usedFraction)
 			s.destroyZone("c")
@@ -89,7 +89,7 @@ func TestHeadroomAppliesOnlyToAVoterThatLeavesItsZone(t *testing.T) {
 }
 
 func TestRepairOfOneNodeFillsNoDisk(t *testing.T) {
-	s := newSimulation(1, 4, 80)
+	s := newSimulation(4, 80)
 	s.IsBalancing = false
 	s.fillNodes(0.8)
 	s.destroyNode(1)
@@ -106,7 +106,7 @@ func TestRepairOfOneNodeFillsNoDisk(t *testing.T) {
 }
 
 func TestDrainFillsNoDisk(t *testing.T) {
-	s := newSimulation(1, 4, 80)
+	s := newSimulation(4, 80)
 	s.IsBalancing = false
 	s.fillNodes(0.8)
 	s.getNode(1).IsEvacuated = true

@@ -19,7 +19,7 @@ func (s *simulation) cutLink(a, b uint64) {
 }
 
 func TestBytesFollowCapacity(t *testing.T) {
-	s := newSimulation(1, 60, 3000, "a", "b", "c")
+	s := newSimulation(60, 3000, "a", "b", "c")
 	s.MaxMovesPerNode = 8
 	for i := range s.Nodes {
 		s.Nodes[i].CapacityBytes = uint64(1+i%4) * 20 << 30
@@ -35,7 +35,7 @@ func TestBytesFollowCapacity(t *testing.T) {
 }
 
 func TestReplicasLeaveAFullNodeOnlyWhileOthersHaveRoom(t *testing.T) {
-	s := newSimulation(1, 4, 40)
+	s := newSimulation(4, 40)
 	s.IsBalancing = false
 	for i, size := range s.listSizes() {
 		s.Nodes[i].CapacityBytes = uint64(size) + 1<<30
@@ -52,7 +52,7 @@ func TestReplicasLeaveAFullNodeOnlyWhileOthersHaveRoom(t *testing.T) {
 }
 
 func TestNothingMovesInAFullCluster(t *testing.T) {
-	s := newSimulation(1, 5, 30)
+	s := newSimulation(5, 30)
 	for _, n := range s.Nodes {
 		s.fillDisk(n.ID)
 	}
@@ -60,7 +60,7 @@ func TestNothingMovesInAFullCluster(t *testing.T) {
 }
 
 func TestDegradedReplicaLeavesItsZoneOnlyIfItIsFull(t *testing.T) {
-	s := newSimulation(1, 5, 30, "a", "b", "c")
+	s := newSimulation(5, 30, "a", "b", "c")
 	s.getNode(3).IsDegraded, s.getNode(3).IsImpaired = true, true
 	s.settle(t)
 	assert.Equal(t, 30.0, s.listReplicaCounts()[2], "node 3 is alone in its zone")
@@ -74,7 +74,7 @@ func TestDegradedReplicaLeavesItsZoneOnlyIfItIsFull(t *testing.T) {
 }
 
 func TestNodesThatCannotReachEachOtherShareNoPartition(t *testing.T) {
-	s := newSimulation(1, 6, 60)
+	s := newSimulation(6, 60)
 	s.cutLink(1, 2)
 	s.settle(t)
 	for _, p := range s.Partitions {
@@ -84,7 +84,7 @@ func TestNodesThatCannotReachEachOtherShareNoPartition(t *testing.T) {
 }
 
 func TestDrainingNodeReceivesTheReplicasThatNoOtherCanTake(t *testing.T) {
-	s := newSimulation(1, 4, 8)
+	s := newSimulation(4, 8)
 	s.getNode(1).IsEvacuated = true
 	s.settle(t)
 	s.destroyNode(4)
@@ -140,7 +140,7 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 
 func TestMaintenanceMovesLeadershipsAndNoReplica(t *testing.T) {
 	for _, isBalancing := range []bool{false, true} {
-		s := newSimulation(1, 30, 180, "a", "b", "c")
+		s := newSimulation(30, 180, "a", "b", "c")
 		s.addNodes(3)
 		s.IsBalancing, s.ReplicaCount = isBalancing, 5
 		for i := range s.Nodes {
@@ -163,7 +163,7 @@ func TestNodeThatHasNotReportedItsRoomReceivesNoReplica(t *testing.T) {
 		"draining": func(s *simulation) { s.getNode(1).IsEvacuated = true },
 		"lost":     func(s *simulation) { s.destroyNode(1) },
 	} {
-		s := newSimulation(1, 4, 12)
+		s := newSimulation(4, 12)
 		s.Partitions = s.getDataPartitions()
 		for i := range s.Nodes[1:] {
 			s.Nodes[i+1].IsUnreported, s.Nodes[i+1].IsImpaired = true, true

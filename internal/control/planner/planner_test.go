@@ -46,7 +46,7 @@ func TestInitialPlacementIsStable(t *testing.T) {
 
 func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(1, 667, 50_000, "a", "b", "c")
+	s := newSimulation(667, 50_000, "a", "b", "c")
 	s.MaxMovesPerNode = 8
 	checkSettled := func(event string, maxMovedShare float64) {
 		s.settle(t)
@@ -69,7 +69,7 @@ func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
 
 func TestPeerCountsStayBoundedWhileNodesAreReplaced(t *testing.T) {
 	t.Parallel()
-	s := newSimulation(1, 60, 1200, "a", "b", "c")
+	s := newSimulation(60, 1200, "a", "b", "c")
 	s.MaxMovesPerNode = 8
 	for nodeID := uint64(1); nodeID <= 90; nodeID++ {
 		s.destroyNode(nodeID)
@@ -83,7 +83,7 @@ func TestPeerCountsStayBoundedWhileNodesAreReplaced(t *testing.T) {
 }
 
 func TestNewZoneReceivesOneReplicaOfEachPartition(t *testing.T) {
-	s := newSimulation(1, 8, 200, "a", "b")
+	s := newSimulation(8, 200, "a", "b")
 	s.zones = []string{"c"}
 	s.addNodes(4)
 	s.settle(t)
@@ -92,7 +92,7 @@ func TestNewZoneReceivesOneReplicaOfEachPartition(t *testing.T) {
 }
 
 func TestRepairRunsWithoutTheBalancerAndWaitsForEvacuation(t *testing.T) {
-	s := newSimulation(1, 6, 36)
+	s := newSimulation(6, 36)
 	s.IsBalancing = false
 	s.addNodes(1)
 	s.getNode(1).IsDown = true
@@ -107,7 +107,7 @@ func TestRepairRunsWithoutTheBalancerAndWaitsForEvacuation(t *testing.T) {
 }
 
 func TestRepairNeedsAQuorumAndATarget(t *testing.T) {
-	s := newSimulation(1, 3, 6)
+	s := newSimulation(3, 6)
 	s.destroyNode(1)
 	assert.Empty(t, Plan(State{Nodes: s.Nodes, Partitions: s.Partitions, MaxMovesPerNode: 2}).Actions, "no target")
 	s.addNodes(1)
@@ -116,7 +116,7 @@ func TestRepairNeedsAQuorumAndATarget(t *testing.T) {
 }
 
 func TestRepairUsesAnImpairedNodeOnlyIfThereIsNoOther(t *testing.T) {
-	s := newSimulation(1, 3, 6)
+	s := newSimulation(3, 6)
 	s.addNodes(2)
 	s.destroyNode(1)
 	s.getNode(4).IsImpaired = true
@@ -128,7 +128,7 @@ func TestRepairUsesAnImpairedNodeOnlyIfThereIsNoOther(t *testing.T) {
 }
 
 func TestVoterCountsAreCorrected(t *testing.T) {
-	s := newSimulation(1, 4, 2)
+	s := newSimulation(4, 2)
 	s.Partitions[1].NodeIDs, s.Partitions[2].NodeIDs = []uint64{2}, []uint64{1, 2, 3, 4}
 	s.settle(t)
 	for _, p := range s.Partitions {
@@ -144,7 +144,7 @@ func TestVoterCountsAreCorrected(t *testing.T) {
 }
 
 func TestPinnedPartitionsAreRepairedButNotBalanced(t *testing.T) {
-	s := newSimulation(1, 3, 18)
+	s := newSimulation(3, 18)
 	for i := range s.Partitions {
 		s.Partitions[i].IsPinned = true
 	}
@@ -157,7 +157,7 @@ func TestPinnedPartitionsAreRepairedButNotBalanced(t *testing.T) {
 }
 
 func TestHotPartitionsGetSeparateLeaders(t *testing.T) {
-	s := newSimulation(1, 3, 18)
+	s := newSimulation(3, 18)
 	hot := s.Partitions[1:4]
 	for i := range hot {
 		hot[i].LeaderNodeID, hot[i].ScanRate = 1, 1e6
@@ -167,7 +167,7 @@ func TestHotPartitionsGetSeparateLeaders(t *testing.T) {
 }
 
 func TestSharedPassesTransferNoLeadership(t *testing.T) {
-	s := newSimulation(1, 30, 600)
+	s := newSimulation(30, 600)
 	s.settle(t)
 	// Each node serves all jobs from one partition, and the rates of its earlier ones decay.
 	nextRates := map[uint64]float64{}
@@ -182,7 +182,7 @@ func TestSharedPassesTransferNoLeadership(t *testing.T) {
 }
 
 func TestNoiseInSizesDoesNotKeepReplicasMoving(t *testing.T) {
-	s := newSimulation(1, 30, 600)
+	s := newSimulation(30, 600)
 	s.addNodes(15)
 	s.settle(t)
 	sizes := slices.Clone(s.Partitions)
@@ -215,7 +215,7 @@ func TestAnyClusterSettlesWithEveryReplicaOnALiveNode(t *testing.T) {
 }
 
 func BenchmarkPlan(b *testing.B) {
-	s := newSimulation(1, 1000, 50_000, "a", "b", "c")
+	s := newSimulation(1000, 50_000, "a", "b", "c")
 	s.settle(b)
 	run := func(b *testing.B) {
 		for b.Loop() {
@@ -228,7 +228,7 @@ func BenchmarkPlan(b *testing.B) {
 	s.destroyZone("a")
 	s.electLeaders()
 	b.Run("zone-lost", run)
-	s = newSimulation(1, 667, 50_000, "a", "b", "c")
+	s = newSimulation(667, 50_000, "a", "b", "c")
 	s.addNodes(333)
 	b.Run("growing", run)
 	for _, replicaCount := range []int{3, 5} {
@@ -242,7 +242,7 @@ func BenchmarkPlan(b *testing.B) {
 }
 
 func TestSmallClusterMovesOnlyWhatItMust(t *testing.T) {
-	s := newSimulation(1, 3, 18)
+	s := newSimulation(3, 18)
 	for i := range s.Partitions {
 		s.Partitions[i].Size = 0
 	}
@@ -270,7 +270,7 @@ func TestNodesOfASmallZoneExchangeNoReplicasOverASmallDifference(t *testing.T) {
 }
 
 func TestRepairReturnsToTheTargetOfAnInterruptedMove(t *testing.T) {
-	s := newSimulation(1, 6, 36)
+	s := newSimulation(6, 36)
 	s.destroyNode(1)
 	for _, targetID := range []uint64{4, 5, 6} {
 		partitions := []Partition{{ID: 2, NodeIDs: []uint64{1, 2, 3}, LeaderNodeID: 2, InterruptedNodeID: targetID}}

@@ -85,7 +85,7 @@ func TestOptionalMovesKeepProvisionalNodesInAMinority(t *testing.T) {
 			s.Nodes[0].IsDegraded, s.Nodes[0].IsImpaired, s.Nodes[1].IsDegraded, s.Nodes[1].IsImpaired = true, true, true, true
 		},
 	} {
-		s := newSimulation(1, 3, 30, "a")
+		s := newSimulation(3, 30, "a")
 		s.addNodes(2)
 		prepare(s)
 		countPartitionsOnBoth := func(isProvisional bool) (count int) {

@@ -30,8 +30,8 @@ type simulation struct {
 }
 
 // newSimulation founds a cluster whose partition sizes are uniform from 128 to 256 MiB, as splits leave them.
-func newSimulation(seed uint64, nodeCount, partitionCount int, zones ...string) *simulation {
-	return newSimulationWith(PlaceRing, seed, nodeCount, partitionCount, zones...)
+func newSimulation(nodeCount, partitionCount int, zones ...string) *simulation {
+	return newSimulationWith(PlaceRing, 1, nodeCount, partitionCount, zones...)
 }
 
 // drawSimulation founds a cluster of minNodeCount to maxNodeCount nodes, with any zones and either initial placement.

@@ -32,7 +32,7 @@ func (s *simulation) requireZoneCounts(t *testing.T, expected ...int) {
 func TestReplicaCountChangesEitherWay(t *testing.T) {
 	for _, nodeCount := range []int{5, 6, 9, 60} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
-			s := newSimulation(1, nodeCount, 6*nodeCount, "a", "b", "c")
+			s := newSimulation(nodeCount, 6*nodeCount, "a", "b", "c")
 			s.IsBalancing, s.ReplicaCount = false, 5
 			s.settle(t)
 			s.requireZoneCounts(t, 1, 2, 2)
@@ -53,7 +53,7 @@ func TestReplicaCountChangesEitherWay(t *testing.T) {
 }
 
 func TestFiveVotersKeepADeadOneUntilItCanBeReplaced(t *testing.T) {
-	s := newSimulation(1, 5, 10, "a", "b", "c")
+	s := newSimulation(5, 10, "a", "b", "c")
 	s.ReplicaCount = 5
 	s.settle(t)
 	s.destroyNode(3)
@@ -66,7 +66,7 @@ func TestFiveVotersKeepADeadOneUntilItCanBeReplaced(t *testing.T) {
 }
 
 func TestEnlargementLeavesHeadroom(t *testing.T) {
-	s := newSimulation(1, 9, 90, "a", "b", "c")
+	s := newSimulation(9, 90, "a", "b", "c")
 	s.fillNodes(0.7)
 	s.IsBalancing, s.ReplicaCount = false, 5
 	s.settle(t)
