@@ -48,3 +48,11 @@ A machine with fragmented memory, where a fault can wait for compaction, was not
 One of three nodes was killed beside 2,000 writes/s a node and unpaced jobs, with `--memory 1GiB`. In one run each on 4 shared CPUs, the worst node's p99 went from 25.5 to 10.3 ms, and its p99.9 from 85 to 30.
 
 The first version derived a negative size from an invalid `--memory`, and panicked before the flag was refused.
+
+## A new guest
+
+**Open.** On three fresh guests, the first run of a scenario with huge pages had the most writes that were slow in the loop: a p99 of 12.9 against 11.5 ms in `dense`, 18.9 against 11.8 with its variants, and 15.4 against 9.7.
+The first `night` of the last guest had 10.4 against 7.3 and 7.5. Its nodes shortened their period, and gave 252 thousand records per CPU-second against 348 and 323.
+
+I suspect that the host backs such a guest's memory at its first use, so that one fault of 2 MiB takes milliseconds. Only the first of those runs timed the faults, and no first run with small pages had a quiet host.
+The headroom is recomputed only at a collection, so after a bulk load a night's heap grows into unused memory for up to two minutes. Lowering it sooner, or touching the heap ahead of its use outside the loop, was not tried.

@@ -42,7 +42,7 @@ The disk's interrupts go to a CPU of the jobs. I guessed that the kernel thread 
 | The sync thread writes instead of `io_uring` | 8.4; 8.1; 8.3 | Under 0.04 | 13.7; 10.1; 9.9 |
 
 So the ring adds a few slow syncs, but too few to explain the miss. Scans had fallen from about 11 ms before this test, by spaced steps and a shorter period on a busy link, and dense misses without the ring too.
-The figure for dense in the manual is that of the second row. Without the ring it gave 158; 157; 156 thousand records per CPU-second against 165; 152; 165.
+Without the ring, dense gave 158; 157; 156 thousand records per CPU-second against 165; 152; 165.
 
 ### The tail of dense
 
@@ -61,6 +61,8 @@ Whole runs vary too much to rank small changes. So a prototype switched all node
 | A send window of one packet instead of two | 3.51; 3.33 | 3.4; 1.5 | Not kept. By reasoning, the window would then limit the rate that it measures, and shrink further |
 | A period of 1.6 ms | 3.35; 3.44 | 1.9; 3.5 | A tenth more CPU |
 | A period of 3.3 ms | 3.94; 3.80 | 4.5; 4.4 | |
+
+With both kept changes, whole runs gave a p99 of 15.4, 9.7 and 15.1 ms, the last at 5% stolen. **So they do not show the gain, and the target stays missed.**
 
 The loop on a locked thread with a third processor gave 133 and 136 thousand records per CPU-second, at 11 and 4% stolen, so those runs decide nothing. On one processor the node reached a fifth of the usual records per CPU-second.
 
@@ -102,7 +104,23 @@ The [two copies within TLS](page-floor.md#the-copies-stay) are 1.3 and 2.4% of t
 
 ## Earlier figures
 
-These were the manual's figures before release 0.3.0, with one writing client.
+These were the manual's figures. All but the first section precede release 0.3.0, and had one writing client.
+
+### Before huge pages
+
+`ac561403` against 0.3.0, with the columns of [the manual](../docs/performance.md#production). The ratios were 1.29 in `production`, and 1.92 over Valkey in `night`.
+`cdcb6e27` gave 1.16 and 2.0 on other guests. The two commits never ran side by side, and each one's runs differ by more than that, so a loss in `production` is neither shown nor excluded.
+
+| `production` | Thousand records per server CPU-second | Thousand records/s a node | Write p99, ms | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| `ac561403` | 380†; **604**; 517 | 305; 376; 362 | 13.5†; **8.9; 9.2** | 202; 207; 208 |
+| 0.3.0 | 211†; 405; 400 | 183; 298; 300 | 15.7†; 20.6; 10.8 | 219; 216; 221 |
+
+| `night` | Thousand records per server CPU-second | By core time | Write p99, ms | Get p50, ms | µs a write | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ac561403` | 242†; **310**; 288 | 209; 276; 258 | 9.7†; 7.4; 7.6 | 1.5; 1.0; 1.1 | 432; 324; 344 | 497; 541; 523 |
+| 0.3.0 | 162; 161; 190 | 148; 147; 173 | 9.9; 8.8; 7.5 | 1.1; 1.2; 1.0 | 581; 544; 545 | 215; 221; 225 |
+| Valkey | 150†; 161; 148 | 127; 137; 128 | 110†; 20; 21 | 3.8; 1.7; 2.1 | 542; 556; 573 | 363; 362; 362 |
 
 ### Production
 
