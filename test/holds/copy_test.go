@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func newCopyJob(t *testing.T, source, destination processCluster, flags ...string) *jobtest.CopyJob {
@@ -53,6 +55,32 @@ func TestCopyKeepsANewKeyUnderACarriedPrefix(t *testing.T) {
 	destination.PutRecords(t, jobtest.RecordMap{"{u}/photo/3": "uploaded after the cut-over"})
 	require.Contains(t, newCopyJob(t, source, destination, "--delete", "--overwrite", "--follow").Run(t, 1).Stderr, `"{u}/photo/3"`)
 	require.Contains(t, destination.ReadRecords(t), "{u}/photo/3")
+}
+
+// A pass that removed the carried hold would also delete the destination's key in TestCopyKeepsANewKeyUnderACarriedPrefix.
+func TestCopyUpdatesAKeyWhoseHoldWasRemovedAndAddedAgain(t *testing.T) {
+	t.Parallel()
+	source, destination := startCluster(t, newRecords()), startCluster(t, nil)
+	source.addSampleHolds(t)
+	newCopyJob(t, source, destination).Run(t, 0)
+	source.Run(t, 0, "hold", "remove", "--case", "second")
+	source.PutRecords(t, jobtest.RecordMap{"invoice": "unpaid"})
+	source.addSampleHolds(t)
+
+	job := newCopyJob(t, source, destination, "--delete")
+	command := job.Start(t)
+	var violation error
+	if err := command.Wait(); err != nil {
+		require.Equal(t, 1, command.ProcessState.ExitCode(), "stderr: %s", &command.Stderr)
+		require.Contains(t, command.Stderr.String(), "under a legal hold, and were neither overwritten nor deleted:\n  \"invoice\"")
+		violation = fmt.Errorf("the carried hold refuses the source's new value: %w", err)
+	}
+	knownissue.ExpectFailure(t, violation)
+
+	// The documented remedy.
+	destination.Run(t, 0, "hold", "remove", "--case", "second")
+	job.Run(t, 0)
+	requireSameState(t, source, destination)
 }
 
 func TestResumedCopyHoldsNoOutdatedValue(t *testing.T) {
