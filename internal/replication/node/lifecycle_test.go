@@ -30,7 +30,7 @@ func TestOnlyPermanentReadErrorsCauseARepair(t *testing.T) {
 				c.waitUntil("the alarm ends", func() bool { return len(node.ListAlarms()) == 0 })
 				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.corruptReplicas))
 				repairCount := testutil.ToFloat64(node.metrics.patches) + testutil.ToFloat64(node.metrics.snapshotsInstalled)
-				require.Equal(t, expectedCount, min(repairCount, 1))
+				require.Equal(t, expectedCount, repairCount)
 			})
 		})
 	}
