@@ -45,4 +45,6 @@ All block files of one node were then deleted, and a check 4.5 s later was clean
 - A write that is the first to read a damaged block is already committed, so its replica stops, and falls behind. Its peers can then use no patch from it, because they cannot tell whether their file precedes its last entry.
   If that happens to all but one, and that one is damaged too, nobody is repaired. A log index in each file's summary would lift this. If the same block is damaged everywhere, all replicas would also have to agree to skip the write.
 - A file with a block that no replica can read is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
-- At feature level 1 a peer may not serve patches, so the replica is rebuilt, and replicas that are all damaged no longer repair each other until the level rises.
+- For the same reason, an intact replica that needs a snapshot serves no patch, and gets no snapshot from peers that share a damaged block.
+- At feature level 1 a peer may not serve patches, so the replica leaves service. We expected that replicas which are all damaged would then wait for level 2. They do not: each verifies and patches its data once it has reopened, in 30 of 30 runs in virtual time.
+  The gap is a cluster in which exactly one damaged replica is upgraded. On processes, three of four such clusters were unrepaired after almost 5 minutes, while two of release 0.3.0 and two with two upgraded nodes took 70 to 142 s, measured every 70 s.

@@ -281,6 +281,34 @@ func TestPartitionServesIntactKeysAfterConditionsReadTheDamageOfEveryReplica(t *
 	}
 }
 
+// The replicas leave service, and patch each other once they have reopened.
+func TestReplicasWithDifferentDamagedBlocksRepairEachOtherAtFeatureLevel1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterAtLevel1(t)
+		values := c.damageDifferentBlocks(damageOptions{})
+		c.detectDamageByCheck()
+		require.Equal(c, 3, c.countAlarms())
+		time.Sleep(30 * time.Second)
+		c.requireRepair(values, 3)
+		require.EqualValues(c, 1, c.fetchStatus().FeatureLevel)
+	})
+}
+
+func TestIntactReplicaThatNeedsASnapshotRepairsItsPeers(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, intactCount: 1, hasShortPurge: true})
+		c.stopNodes(3)
+		_, err := c.Store.Put(c.Context(), []byte(findDamagedKey(values, 1)), nil)
+		require.NoError(c, err)
+		time.Sleep(time.Minute) // The purge removes that write from the logs.
+		c.startNodes(3)
+		c.detectDamageByCheck()
+		time.Sleep(3 * time.Minute)
+		_, err = c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 0)))
+		knownissue.ExpectFailure(c, err)
+	})
+}
+
 func TestDeletedValueLeavesAFileWithABlockThatIsDamagedOnEveryReplica(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, hasShortPurge: true})
