@@ -131,6 +131,10 @@ func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}))
 }
 
+func TestVoterThatIsAddedAtFeatureLevel1AfterARestoreIsNoWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}, limitToLevel1)))
+}
+
 // The leader, which has not rebooted, is the only witness until it is replaced.
 func TestVoterThatReplacesAWitnessIsAWitness(t *testing.T) {
 	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}))
