@@ -55,4 +55,7 @@ collection from 1,000 real nodes.
 | A backup flipped between 0% and 100% | A job counted as current up to a lag of 2 s, and a backup's rounds are 5 s apart | Each kind of job has its own limit | |
 | A stalled backup stayed at 99% | Restarted rounds add up their repeated work | The process reports a stall after 15 s without new work | A rate of 0: a search can yield no record, and a restarted round yields some |
 | Data fell after a restart | A new leader reports 0 until its first estimate | The last complete sum, as for a partition without a leader | |
-| The scan rate fell for 30 s | The status showed the balancer's moving average | The last window. The balancer keeps its average | Shortening that average: it would change the balancer's decisions |
+| The scan rate fell for 30 s | The status showed the balancer's moving average | The node's last window. The balancer keeps its average | Shortening that average: it would change the balancer's decisions |
+| The scan rate was 0 during exports, which only a screenshot showed | Only live replicas counted their pages, and an export reads the pins of a cut | One counter for the node | Crediting the live replica: a pin outlasts its splits and its removal |
+
+With two of three nodes restarted four times, 4 of 28 reports had 34 to 42% of the data size before the change, and none fell afterwards.

@@ -52,11 +52,16 @@ func TestStatusPageShowsSettingsCutsHoldsMaintenanceAndScanRate(t *testing.T) {
 	require.NoError(t, cluster.Client.DeleteCut(t.Context(), cut.ID))
 	testcluster.WaitUntil(t, "the page hides the cuts", func() bool { return !isCutSectionVisible() })
 
-	testcluster.WaitUntil(t, "the page shows a scan rate", func() bool {
-		runCommand(t, cluster.NewCommand(t.Context(), "scan"))
-		return !strings.Contains(b.getText("#summary"), "Scanned records/s 0 ")
-	})
-	b.waitForText("#summary", "Scanned records/s 0 5 s average")
+	for _, getArguments := range []func() []string{
+		func() []string { return []string{"scan"} },
+		func() []string { return []string{"export", "--output", t.TempDir()} }, // It reads the pins of a cut.
+	} {
+		testcluster.WaitUntil(t, "the page shows a scan rate", func() bool {
+			runCommand(t, cluster.NewCommand(t.Context(), getArguments()...))
+			return !strings.Contains(b.getText("#summary"), "Scanned records/s 0 ")
+		})
+		b.waitForText("#summary", "Scanned records/s 0 5 s average")
+	}
 }
 
 func TestStatusPageKeepsTheDataSizeUntilALeaderHasEstimatedItsPartition(t *testing.T) {

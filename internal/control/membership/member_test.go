@@ -44,6 +44,7 @@ func (*fakeNode) ListAlarms() []string                { return nil }
 func (*fakeNode) Changes() <-chan struct{}            { return nil }
 func (*fakeNode) ObserveDescriptors([]*pb.Descriptor) {}
 func (*fakeNode) SetStalledPeerIDs([]uint64)          {}
+func (*fakeNode) GetScanRate() float64                { return 0 }
 func (*fakeNode) GetWriteP99() float64                { return 0 }
 func (n *fakeNode) GetSystemTerm() (uint64, bool)     { return 1, n.records != nil }
 

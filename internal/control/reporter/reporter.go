@@ -45,6 +45,7 @@ type Node interface {
 	IsPurging() bool
 	DescribeCuts() (leases *pb.CutLeases, pinnedBytes uint64)
 	GetWriteP99() float64
+	GetScanRate() float64
 	GetHealth() *pb.HealthReport
 	ListBlockedPeers() health.Reports
 	Changes() <-chan struct{}

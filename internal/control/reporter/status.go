@@ -11,6 +11,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.CutLeases, status.PinnedBytes = node.DescribeCuts()
 	status.WriteP99Seconds, status.LostWrites = float32(node.GetWriteP99()), node.ListLostWrites()
+	status.ScannedRecordsPerSecond = float32(node.GetScanRate())
 	status.Replicas, status.WithheldRepairs = node.ListContradictedReplicas(), r.config.GetWithheldRepairs()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {
@@ -22,7 +23,6 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 		if !replica.Route.GetPartition().IsSystem() {
 			status.Size += replica.Size
 			status.WritesPerSecond += replica.WritesPerSecond
-			status.ScannedRecordsPerSecond += replica.RecentScannedRecordsPerSecond
 		}
 	}
 	return status

@@ -3008,8 +3008,7 @@ type ReplicaReport struct {
 	// Logical bytes of keys and values, estimated.
 	Size uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	// On this replica, in the last load window.
-	WritesPerSecond               float32 `protobuf:"fixed32,4,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
-	RecentScannedRecordsPerSecond float32 `protobuf:"fixed32,141,opt,name=recent_scanned_records_per_second,json=recentScannedRecordsPerSecond,proto3" json:"recent_scanned_records_per_second,omitempty"`
+	WritesPerSecond float32 `protobuf:"fixed32,4,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// A moving average over the load windows, for the balancer.
 	ScannedRecordsPerSecond float32 `protobuf:"fixed32,5,opt,name=scanned_records_per_second,json=scannedRecordsPerSecond,proto3" json:"scanned_records_per_second,omitempty"`
 	// The replica has restarted and does not vote or answer yet.
@@ -3093,13 +3092,6 @@ func (x *ReplicaReport) GetSize() uint64 {
 func (x *ReplicaReport) GetWritesPerSecond() float32 {
 	if x != nil {
 		return x.WritesPerSecond
-	}
-	return 0
-}
-
-func (x *ReplicaReport) GetRecentScannedRecordsPerSecond() float32 {
-	if x != nil {
-		return x.RecentScannedRecordsPerSecond
 	}
 	return 0
 }
@@ -3610,13 +3602,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vis_optional\x18s \x01(\bR\n" +
 	"isOptional\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\x8c\x06\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xc1\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12*\n" +
-	"\x11writes_per_second\x18\x04 \x01(\x02R\x0fwritesPerSecond\x12I\n" +
-	"!recent_scanned_records_per_second\x18\x8d\x01 \x01(\x02R\x1drecentScannedRecordsPerSecond\x12;\n" +
+	"\x11writes_per_second\x18\x04 \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\x05 \x01(\x02R\x17scannedRecordsPerSecond\x12\x1b\n" +
 	"\tis_fenced\x18\x06 \x01(\bR\bisFenced\x12(\n" +
 	"\x10awaited_node_ids\x18\a \x03(\x04R\x0eawaitedNodeIds\x12 \n" +

@@ -46,7 +46,7 @@ func (s *service) listHolds(ctx context.Context, query *pb.HoldQuery) (*pb.ListH
 
 func (s *service) findHolds(ctx context.Context, cutID uint64, p position.Position) (*hold.Table, *pb.Watermark, error) {
 	if cutID != 0 {
-		reader, err := s.pins.OpenReader(cutID, p, nil)
+		reader, err := s.pins.OpenReader(cutID, p, nil, nil)
 		if err != nil {
 			return nil, nil, err
 		}

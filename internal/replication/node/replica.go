@@ -109,8 +109,7 @@ func (r *replica) buildReport() *pb.ReplicaReport {
 	report := r.group.BuildReport()
 	size, isEstimated := r.size.GetSize()
 	report.Size, report.HasSize = uint64(size), isEstimated
-	report.WritesPerSecond, report.RecentScannedRecordsPerSecond = r.load.GetRates()
-	report.ScannedRecordsPerSecond = r.load.GetAverageScanRate()
+	report.WritesPerSecond, report.ScannedRecordsPerSecond = r.load.GetWriteRate(), r.load.GetAverageScanRate()
 	report.LockedBy = r.apply.applier.GetLockHolder()
 	report.HoldCount = r.apply.applier.GetHolds().CountFrom(r.group.Span().Interval.Start)
 	return report

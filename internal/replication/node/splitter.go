@@ -224,6 +224,7 @@ func (s *splitter) splitIfTooLarge(l *loop, r *replica, limits splitpolicy.Limit
 
 func (s *splitter) runLoadWindows() {
 	for wakeup.Sleep(s.executor.ctx, splitpolicy.WindowSeconds*time.Second) == nil {
+		s.scanMeter.endWindow()
 		s.executor.post(s.endLoadWindow)
 	}
 }

@@ -18,12 +18,14 @@ type Reader struct {
 	pin       *statemachine.Pin
 	watermark *pb.Watermark
 	noPinErr  func() error
+	// onPage gets the record count of each page.
+	onPage func(int)
 	// onDamage gets the error for which the reader has closed the pin.
 	onDamage func(error)
 }
 
 // OpenReader returns the reader of the pin that has the position from of a cut.
-func (t *Table) OpenReader(cutID uint64, from position.Position, onDamage func(error)) (*Reader, error) {
+func (t *Table) OpenReader(cutID uint64, from position.Position, onPage func(int), onDamage func(error)) (*Reader, error) {
 	newNoPinError := func() error {
 		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NO_PIN, "the node has no pin of cut %s at position %v", pb.FormatCutID(cutID), from)
 	}
@@ -31,7 +33,7 @@ func (t *Table) OpenReader(cutID uint64, from position.Position, onDamage func(e
 	if found == nil {
 		return nil, newNoPinError()
 	}
-	return &Reader{pin: found, watermark: proto.CloneOf(found.Watermark), noPinErr: newNoPinError, onDamage: onDamage}, nil
+	return &Reader{pin: found, watermark: proto.CloneOf(found.Watermark), noPinErr: newNoPinError, onPage: onPage, onDamage: onDamage}, nil
 }
 
 // GetWatermark describes the replica at the cut.
@@ -72,6 +74,7 @@ func (r *Reader) readView(interval position.Interval, read storage.PageReader) (
 	}
 	switch {
 	case err == nil:
+		r.onPage(body.RecordCount())
 		return body, next, nil
 	case storage.IsTemporary(err):
 		return nil, next, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node failed to read a pin: %v", err)

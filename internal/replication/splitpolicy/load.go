@@ -32,7 +32,7 @@ type LoadTracker struct {
 	// hotSamples holds the sorted samples of the previous window, if that was hot.
 	hotSamples []position.Position
 
-	writesPerSecond, scannedRecordsPerSecond, averageScanRate float32
+	writesPerSecond, averageScanRate float32
 }
 
 // RecordWrite counts an applied write.
@@ -64,10 +64,8 @@ func (t *LoadTracker) CountOperations() int { return t.operationCount }
 // GetAverageScanRate returns a moving average of the scanned records per second, in which each window halves the weight of the earlier ones.
 func (t *LoadTracker) GetAverageScanRate() float32 { return t.averageScanRate }
 
-// GetRates returns the rates of the last window.
-func (t *LoadTracker) GetRates() (writesPerSecond, scannedRecordsPerSecond float32) {
-	return t.writesPerSecond, t.scannedRecordsPerSecond
-}
+// GetWriteRate returns the writes per second of the last window.
+func (t *LoadTracker) GetWriteRate() float32 { return t.writesPerSecond }
 
 // Window describes a window of the whole node.
 type Window struct {
@@ -90,8 +88,8 @@ func (t *LoadTracker) EndWindow(window Window, size, scannedRecordCount int64) (
 			bound, shouldSplit = t.findSplitPosition()
 		}
 	}
-	t.writesPerSecond, t.scannedRecordsPerSecond = float32(t.writeCount)/WindowSeconds, float32(scannedRecordCount)/WindowSeconds
-	t.averageScanRate = (t.averageScanRate + t.scannedRecordsPerSecond) / 2
+	t.writesPerSecond = float32(t.writeCount) / WindowSeconds
+	t.averageScanRate = (t.averageScanRate + float32(scannedRecordCount)/WindowSeconds) / 2
 	t.operationCount, t.writeCount, t.requestCount, t.samples = 0, 0, 0, t.samples[:0]
 	return bound, shouldSplit
 }
