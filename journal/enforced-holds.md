@@ -34,7 +34,7 @@ It now is one flat filter of whole keys for each replica. These are the servers'
 | Of tags, in each chunk | 1.17 | 1.34 | 2.34 |
 | Of keys, flat | 1.04 | 1.11 | 1.29 |
 
-Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. See also [Performance](../docs/performance.md#legal-holds).
+Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](../docs/performance.md#legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05. The profile does not explain that excess.
 
 ## Jobs
 

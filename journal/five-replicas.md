@@ -80,3 +80,13 @@ On virtual time, with 1,000 puts/s on 5 nodes and 15 partitions, the slowest put
 | Two, with five | 0.58 | 0.77 |
 
 I expected split votes, since two active followers are ahead of two standbys and both campaign. No run shows their cost; each candidate draws another random term. The second failure costs about one more hedge delay of the client.
+
+## The cost
+
+On five one-core nodes in `night`, the median write takes [1.45 times the CPU](../docs/performance.md#with-five-replicas) of three replicas, and a CPU-second scans 0.68 times the records. In the two quiet pairs, write p99 beside scans rose by 0.5 and 0.9 ms, and stayed within 10 ms.
+The first pair, marked †, had 2.7 and 9.3% stolen, and missed that target with both settings.
+
+| Replicas | Syncs a write | Packets a write |
+| --- | --- | --- |
+| 3 | 0.50†; 0.50; 0.60 | 2.9†; 2.8; 2.8 |
+| 5 | 1.12†; 1.13; 0.91 | 4.3†; 4.4; 4.1 |

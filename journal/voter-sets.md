@@ -53,4 +53,13 @@ Among 1,000 nodes with 6,000 scattered partitions, a settled plan takes 2.9 ms, 
 ## On processes
 
 The same code ran with each placement, alternately, on 12 processes that shared 4 saturated vCPUs: `night` with `--nodes 12 --cores-per-node 0 --jobs 0 --read-rate 0 --write-rate 6000`.
-[The ring sent a quarter fewer packets](../docs/performance.md#placement). It took 8 to 9% less CPU in two pairs, and 24% more in the third, whose writes stalled for 1.5 s. Such a host cannot settle the CPU gain.
+The ring sent 2.9; 2.7; 3.1 packets a write against 3.9; 4.0; 3.6, and all six runs missed the latency gate. It took 8 to 9% less CPU in two pairs, and 24% more in the third, whose writes stalled for 1.5 s. Such a host cannot settle the CPU gain.
+
+`38c0dd9e` then ran on 18 one-core nodes of an AMD EPYC guest with 32 vCPUs. For the placement of 0.3.0, its servers were built with `PlaceScattered` in `buildFirstDirectory`, and each run ended before the controller first groups leaderships.
+
+```sh
+telwick bench nightly --profile night --nodes 18 --keys 180000 --jobs 0 --read-rate 0 --write-rate 9000 --change-interval 0 \
+    --age-share 0 --write-only-duration 0 --warm-up-duration 3s --duration 10s --settle-timeout 3s --server-binary BINARY
+```
+
+[The ring again sent a quarter fewer packets](../docs/performance.md#placement). In the only quiet pair it took 4% less CPU. It took 24 and 18% less in the others, where 27 and 4.2% were stolen from the scattered cluster, and 2.0 and 2.4% from the ring.
