@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
-	"sync"
 
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/control/recovery"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/node"
@@ -40,7 +40,7 @@ type storedReplicas struct {
 }
 
 func newStoredReplicas(config node.Config) storedReplicas {
-	return storedReplicas{sync.OnceValues(func() (*pb.SealReport, error) { return node.ReportStoredSpans(config) })}
+	return storedReplicas{chanlock.OnceValues(func() (*pb.SealReport, error) { return node.ReportStoredSpans(config) })}
 }
 
 func (r storedReplicas) ReportSpans(context.Context) (*pb.SealReport, error) { return r.getReport() }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/feature"
@@ -125,7 +126,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{shared: newShared(&config, executor)}
-	n.sealOnce = sync.OnceValues(n.seal)
+	n.sealOnce = chanlock.OnceValues(n.seal)
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n.shared}, Logger: config.Logger,
 		// This lets the queues of two followers each hold every accepted write.
