@@ -23,8 +23,10 @@ const (
 	pollTimeout  = 5 * time.Second
 	pollInterval = 10 * time.Millisecond
 	// attemptDelay lets the nodes of a failed attempt reopen their data, or decide its outcome.
-	attemptDelay    = 3 * time.Second
-	maxAttemptCount = 5
+	attemptDelay = 3 * time.Second
+	// maxAttemptJitter separates concurrent commands, whose attempts refuse each other if they start together.
+	maxAttemptJitter = time.Second
+	maxAttemptCount  = 5
 	// maxRecoveryDuration also bounds the attempts that end without an answer.
 	maxRecoveryDuration = 5 * time.Minute
 )
@@ -198,7 +200,7 @@ func (r *recoveryCommand) followAttempts(onStep func(string)) (*pb.RecoveryProgr
 		}
 		step, delay := progress.Step, pollInterval
 		if progress.Failure != "" {
-			step, delay = "repeating the attempt: "+progress.Failure, attemptDelay
+			step, delay = "repeating the attempt: "+progress.Failure, attemptDelay+rand.N(maxAttemptJitter)
 			attemptCount, r.request.CommandId = attemptCount+1, rand.Uint64()
 		}
 		if step != lastStep && onStep != nil {
