@@ -19,7 +19,7 @@ import (
 const (
 	identityFlag = "identity"
 	// age allocates a buffer for each 64 KiB that it decrypts, so a job with a small heap would collect garbage after each MiB.
-	// An unused allocation makes that every 7 MiB; see journal/encryption.md.
+	// An unused allocation makes that every 7 MiB; see journal/decisions/encryption.md.
 	gcBallastSize = 32 << 20
 )
 

@@ -22,7 +22,7 @@ const (
 	minReaderWindow = 100 * time.Millisecond
 )
 
-// readerController chooses the number of readers of a job, by Little's law; see journal/shared-scans.md.
+// readerController chooses the number of readers of a job, by Little's law; see journal/decisions/shared-scans.md.
 type readerController struct {
 	table *directory.Table
 	// readsAhead keeps up to DefaultWorkers readers for a rate-limited job, which cannot make up for a slow page later.

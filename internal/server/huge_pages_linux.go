@@ -13,7 +13,7 @@ const hugePageStepSize = 4 << 20
 // adviseHugePages asks for transparent huge pages in the next size bytes of the heap's address space, which the runtime
 // fills first. They save address translations, and the kernel frees them much sooner before it closes the sockets of a
 // killed process. The advice applies only to mapped addresses, so the heap grows once, without becoming resident.
-// journal/huge-pages.md has the measurements.
+// journal/decisions/huge-pages.md has the measurements.
 func adviseHugePages(size int64) {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))

@@ -3,7 +3,7 @@
 // A goroutine in an ordinary system call keeps its processor until the runtime's monitor thread
 // takes it away, which can take 20 ms. With GOMAXPROCS=1 the whole node would stop for every sync
 // and every uncached read. These calls hand their processor over first if they are going to wait.
-// journal/background-scheduler.md has the measurements.
+// journal/decisions/background-scheduler.md has the measurements.
 package blockingio
 
 import "sync/atomic"

@@ -32,7 +32,7 @@ const (
 	directWriteTimeout = time.Minute
 )
 
-// logFile is a file from OpenReadWrite. journal/direct-log.md compares its ways of writing.
+// logFile is a file from OpenReadWrite. journal/decisions/direct-log.md compares its ways of writing.
 type logFile struct {
 	file
 	fs       *fileSystem

@@ -13,7 +13,7 @@
 // decides, and any of them takes over under a higher ballot. So no failure of a minority leaves the cluster sealed.
 //
 // Invariant: at most one timeline of a cluster ID can serve, unless disks that stored a plan are rolled back.
-// journal/recovery-protocol.md has the argument.
+// journal/decisions/recovery-protocol.md has the argument.
 package recovery
 
 import (

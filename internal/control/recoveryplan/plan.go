@@ -5,7 +5,7 @@
 // replaced as a whole, so one that has missed a split ties the parts of its span together.
 //
 // Invariant: unless the histories have forked or the records are damaged, the source of a part has every
-// acknowledged write that a present node holds of it. journal/recovery-planner.md has the argument.
+// acknowledged write that a present node holds of it. journal/decisions/recovery-planner.md has the argument.
 //
 // Five voters without a quorum have one exception. Node 1 leads term 1 and appends a put. Node 3 wins term 2 without it. Node 2 wins
 // term 3, and commits the put on nodes 2, 4 and 5. Nodes 1 and 3 look as if node 3 had committed its own entries, so its log continues.

@@ -1,5 +1,5 @@
 // Package contentcoding holds the standard compression formats of HTTP and gRPC responses.
-// Importing it registers gzip with gRPC. See journal/gateway-scans.md for the choice of encoders.
+// Importing it registers gzip with gRPC. See journal/decisions/gateway-scans.md for the choice of encoders.
 package contentcoding
 
 import (

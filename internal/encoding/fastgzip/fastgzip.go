@@ -1,6 +1,6 @@
 // Package fastgzip writes gzip (RFC 1951 and 1952) for less CPU, and into more bytes, than the lowest
 // level of any library: it finds only long matches, and derives each Huffman code from a sample.
-// See journal/gateway-scans.md.
+// See journal/decisions/gateway-scans.md.
 package fastgzip
 
 import (

@@ -1,6 +1,6 @@
 // Package symbols compresses short byte strings one by one, against a static table of frequent
 // substrings. An encoded string is a sequence of fixed-width codes, so it can be copied between
-// blocks without being decoded. journal/clean-pages.md compares it with library codecs.
+// blocks without being decoded. journal/decisions/clean-pages.md compares it with library codecs.
 package symbols
 
 import (

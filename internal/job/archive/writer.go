@@ -95,7 +95,7 @@ func (w *FileWriter) appendHeaders(dst []byte, header *section) []byte {
 }
 
 func (w *FileWriter) appendSection(encoder *Encoder, header *section, records []page.Record, cleanBlocks []page.CleanBlock) error {
-	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/export-format.md.
+	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/decisions/export-format.md.
 	encoder.blocks.Codec, encoder.buffer = block.CodecMinLZ, w.appendHeaders(encoder.buffer[:0], header)
 	if w.prefersSize {
 		encoder.blocks.Codec = block.CodecZstd

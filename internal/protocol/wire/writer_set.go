@@ -9,7 +9,7 @@ import (
 )
 
 // A leader holds small writes until its next cycle, so waking a thread for each would be waste. A client sends them on a
-// writer connection (see writer_client.go), whose input the event loop reads when the cycle starts. journal/writer-connections.md
+// writer connection (see writer_client.go), whose input the event loop reads when the cycle starts. journal/decisions/writer-connections.md
 // has the measurements.
 
 const (

@@ -13,8 +13,8 @@
 //
 // State holds this evidence (state.go, exclusion.go), planExclusions decides which exclusions should
 // exist (plan.go), and Manager adds the disk, the network and the clock. Package fence decides, from
-// a State, whose answers a restarted replica needs. journal/restart-protocol.md and
-// journal/exclusion-witnesses.md have the argument.
+// a State, whose answers a restarted replica needs. journal/decisions/restart-protocol.md and
+// journal/decisions/exclusion-witnesses.md have the argument.
 package lineage
 
 import (

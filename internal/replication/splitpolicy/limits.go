@@ -8,7 +8,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// These apply while split-size is auto. See journal/partition-size.md.
+// These apply while split-size is auto. See journal/decisions/partition-size.md.
 const (
 	// minReplicasPerNode keeps one replica within the balancer's tolerance of a node's data.
 	minReplicasPerNode = 16

@@ -1,50 +1,0 @@
-# Patching damaged blocks in place
-
-## Problem
-
-One flipped bit took a whole replica out of service until a snapshot replaced it. If every replica had one, nobody could send a whole snapshot, and the partition lost its quorum.
-[Staggered reopening and resumed prefixes](bug-different-damaged-blocks.md) repaired some of those cases within minutes, and left eight expected failures: damaged keys, adjacent blocks, the system partition,
-reads that kept reaching the damage, a short `purge-after`, the same block everywhere, and the lost alarm of a reopened replica. All but the last have one cause: the unit of failure and of repair was the replica, and the unit of damage is a block.
-
-## Options
-
-Only the last was built.
-
-| Option | Result |
-| --- | --- |
-| Keep damaged replicas in service, and still repair by resumed snapshots | Ends the outage. A sender still cannot list its own damaged keys, the leadership must still rotate, and the repair needs space for a second replica and a quarantined copy |
-| Copy the damaged block's bytes from a peer | Replicas rewrite at different times, so they share no blocks |
-| A log entry at which every replica reads the interval, and the damaged one replaces it | Exact, but it needs a quorum and a new command, and the applier would wait for a transfer |
-| **Replace a part of the file, and keep the deltas** | Chosen. No write pauses, and no quorum is needed |
-
-A block file is immutable, and each later write of a key is a delta row that hides the file's record. So for the keys that the file still answers, every state since the file was written is the same.
-A peer's records at any log index between the file and the local applied index are therefore a valid file. The replica asks for an index no lower than its own, and installs the patch once it has reached that index.
-The term of that entry guards against another history. The segment table already cut files for runs, so no stored format changed.
-
-## Decisions
-
-- **A read error only starts a verification.** Many paths return errors without an interval, and a page's error can come from a view that precedes a patch. One pass over the checksums finds all damage of the replica, with exact bounds.
-  The same pass ends the alarm after a reopening or a restart. A fourth error in a row that no verification confirms rebuilds the replica, as every error did before.
-- **A peer returns the first part that it can read.** Adjacent or overlapping damage then needs no special case.
-- **The leader refuses a write that would read known damage,** since a failed apply stops the replica. At first it only refused: with a leader whose disk failed every read, a conditional write then never succeeded.
-  A refusal now also transfers the leadership, at most every 20 s.
-- **The alarm is flushed.** The first version only committed it, and a restart lost it, because the log does not hold it.
-- **A damaged replica that serves counts as intact in a recovery.** Otherwise one lost block would turn a present quorum into a lost one.
-- **Nothing is quarantined.** The patch has the same records as the file had, so no write can be lost, and the repair needs 1 MiB of space.
-
-## Results
-
-In virtual time, three replicas with different damaged blocks are repaired within 2 s of a `cluster check`. Before, 70 of 72 runs had a first repair within 3 minutes.
-Forty seeds with `-faults 'read errors|corrupt|^crash$|partition|slow step'` installed 29 patches, and passed.
-
-One run on three processes and four cores had 300,000 records of 600 bytes, a writer and a scanner. After two random overwrites in each large block file of every node, a check was clean within 1.8 s, with 34 patches and no snapshot.
-All block files of one node were then deleted, and a check 4.5 s later was clean, after 71 more patches. No call failed, and all 39 scans were whole. The slowest write took 36 ms. Gigabytes of missing files were not measured.
-
-## Still open
-
-- A write that is the first to read a damaged block is already committed, so its replica stops, and falls behind. Its peers can then use no patch from it, because they cannot tell whether their file precedes its last entry.
-  If that happens to all but one, and that one is damaged too, nobody is repaired. A log index in each file's summary would lift this. If the same block is damaged everywhere, all replicas would also have to agree to skip the write.
-- A file with a block that no replica can read is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
-- For the same reason, an intact replica that needs a snapshot serves no patch, and gets no snapshot from peers that share a damaged block.
-- At feature level 1 a peer may not serve patches, so the replica leaves service. We expected that replicas which are all damaged would then wait for level 2. They do not: each verifies and patches its data once it has reopened, in 30 of 30 runs in virtual time.
-  The gap is a cluster in which exactly one damaged replica is upgraded. On processes, three of four such clusters were unrepaired after almost 5 minutes, while two of release 0.3.0 and two with two upgraded nodes took 70 to 142 s, measured every 70 s.

@@ -1,0 +1,64 @@
+# Enforced legal holds
+
+## Problem
+
+`audit` found a deleted record of a legal hold the next night, when the erasure might already have removed it from every disk. Nothing refused the delete.
+[Legal holds](../../docs/holds.md) has the behavior, and this entry the reasons.
+
+## How a write is refused
+
+| Option | Result |
+| --- | --- |
+| Treat a held put as a failed condition | A batch of release 0.3.0 counts that as a skipped mutation, and reports success |
+| A result for each mutation | It changes the deduplication record, and old clients ignore the new field |
+| **Refuse the whole request, and name the held mutations** | Chosen. Old clients already turn that response, which a copy's lock sends, into `permission_denied` |
+
+A new client sends the other mutations again, so a batch with a held key costs one more round trip. A refusal stores nothing.
+If an earlier attempt went unanswered, it may have preceded the hold, so the client reports an unknown outcome instead.
+
+## The table
+
+The table of a copy's locks is rewritten whole for each change, and has 8,192 entries at most. That would not do for a million holds.
+A partition keeps its holds in immutable sorted chunks of 4 KiB, and each chunk is a metadata record that is named by its content. A change writes only the chunks that differ.
+A pin shares the chunks, so a cut costs nothing, and a snapshot sends them after its header. The whole table is in memory, so that judging a mutation never reads the disk on the node's loop.
+
+That takes 48 to 50 bytes a hold in each replica. A node refuses new holds above an eighth of `--memory`. With 256 MiB it accepted 671,744 and peaked at 173 MiB, and with 512 MiB a million and 300 MiB.
+
+## The filter
+
+The first filter was a Bloom filter of tag hashes in each chunk. A lookup took 370 ns in a microbenchmark, but it could not reject a key whose *tag* has a hold, which is what a user under a hold writes all day.
+It now is one flat filter of whole keys for each replica. These are the servers' CPU time with a million holds over that without, on 4 busy CPUs, for keys between held ones:
+
+| Filter | 1 caller | 64 callers | Batches of 1,000 |
+| --- | --- | --- | --- |
+| Of tags, in each chunk | 1.17 | 1.34 | 2.34 |
+| Of keys, flat | 1.04 | 1.11 | 1.29 |
+
+Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](../../docs/performance.md#legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05. The profile does not explain that excess.
+
+## Jobs
+
+- **An export** reads a part's holds as of its cut, beside the scan. It releases no interval of the cut until their file is committed. It retries an unavailable partition for as long as the scan runs.
+- **A continuous backup and a following copy** compare an additive digest, which no split changes, and list holds only when it differs. The backup then rewrites the segment's whole file: 709 KB for a million holds of one tag.
+- **An import and a copy** add holds after the records, because the holds would refuse those. A following copy lifts a hold that it carried, writes the record, and adds the hold again, under its lock.
+- **An export with holds has format version 5,** so that release 0.3.0 refuses it and does not drop them silently. One without keeps its version.
+- **`audit`** counts `not_enforced` as a finding only if the cluster or the baseline has a hold, or with `--require-enforced`. Otherwise every nightly audit would fail after the upgrade.
+
+The restore drill imports into the same cluster each time, so the holds of one drill refused the next. Its script now removes them first.
+
+## Simulation
+
+64 seeds added 784 holds, had 6,723 writes and 1,458 runs refused, and read held keys again 42,248 times. Each planted bug ran with 32 seeds:
+
+| Planted bug | Seeds that found it |
+| --- | --- |
+| The right side of a split loses its holds | 29 |
+| A snapshot loses them | 15 |
+| A restart loses them | 25 |
+| A run ignores them | 28 |
+
+## Not done
+
+- `salvage` carries no holds. Without a replica's state it can also replay a write that a hold refused.
+- A user with the write role can remove holds that a copy carried, by running a copy from a source without them.
+- A move can take a node past the memory limit for holds, which only refuses new ones.
