@@ -1,5 +1,7 @@
 # Scheduling scans so that they do not delay writes
 
+> **Partly superseded** by [flow-control](flow-control.md) and [send-window](send-window.md). Classes now share by time, and a window replaces the limit on the link.
+
 ## Problem
 
 Forty unpaced jobs can use all of a node's CPU and all of its link, and write p99 must stay within 10 ms. With one page built at a

@@ -1,5 +1,7 @@
 # Change scans
 
+> **Partly superseded** by [exports-as-cuts](exports-as-cuts.md). Exports have no catch-up any more.
+
 ## Problem
 
 Every backup sent all records again, a cut-over stopped writes for three scans, and an export lost records that moved between keys while it ran.

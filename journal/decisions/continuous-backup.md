@@ -1,6 +1,6 @@
 # Continuous backup
 
-[Cuts](continuous-backup-on-cuts.md) later replaced what a state holds, and the nodes' memory of written keys.
+> **Partly superseded** by [continuous-backup-on-cuts](continuous-backup-on-cuts.md). What a state holds, and the nodes' memory of written keys, are replaced.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Deleted and overwritten values
 
+> **Partly superseded** by [clean-pages](clean-pages.md) and [quarantine-erasure](quarantine-erasure.md). Touched blocks are no longer sent as rows, and quarantined data is no longer exempt from the purge.
+
 Pages were whole stored blocks plus newer rows, so every Go client received dead values: a scan of 2,000
 records after two overwrites and two deletions had all four on its connection. On disk, their age counted uptime, and
 the Raft log had only a size limit.

@@ -1,5 +1,7 @@
 # A destination that knows its owner
 
+> **Partly superseded** by [job-record](job-record.md). The lock remains. The job's record replaces the staging directory of the checkpoint.
+
 ## Problem
 
 `copy` stayed exact under node faults, and lost data when it ran as jobs really run. A batch that the kernel sent again 20 s late put old values

@@ -1,6 +1,6 @@
 # Encoding the values of delta rows
 
-[Encoding a value once](encode-once.md) has since replaced the worker and the sealed batches.
+> **Partly superseded** by [encode-once](encode-once.md). The worker and the sealed batches are gone.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # What an import and an audit assume by default
 
+> **Partly superseded** by [job-record](job-record.md). The modes remain. The job's record replaces the takeover and completion files.
+
 ## Problem
 
 A restore drill without `--endpoints` replaced 20,000 newer values, and a base followed by its increment kept 100 deleted keys.

@@ -1,5 +1,7 @@
 # Jobs that cannot succeed wrongly
 
+> **Partly superseded** by [one-check-for-lost-writes](one-check-for-lost-writes.md), [destination-lock](destination-lock.md) and [job-record](job-record.md). The detection of lost writes, the resume of a copy and the count of deletions are replaced.
+
 ## Problem
 
 Jobs exited 0 with a wrong result: a resumed import whose destination had been emptied lacked 9,800 of

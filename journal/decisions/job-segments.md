@@ -1,5 +1,7 @@
 # Jobs across hosts
 
+> **Partly superseded** by [shared-catch-up](shared-catch-up.md) and [job-record](job-record.md). The layout remains. Segments now wait for each other, and share one count of deletions.
+
 ## Problem
 
 One export process would need about 90 minutes for 4 billion keys. Several must share a destination

@@ -1,6 +1,6 @@
 # A link limit that tests its cause
 
-[send-window.md](send-window.md) replaces this controller.
+> **Superseded** by [send-window](send-window.md). No rate limits the link any more.
 
 ## The problem
 

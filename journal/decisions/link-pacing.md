@@ -1,6 +1,6 @@
 # Filling the link without a queue
 
-[send-window.md](send-window.md) replaces this controller. `link-drains.md` replaces the detection and the decrease that this entry describes. The signal and the steps remain.
+> **Superseded** by [link-drains](link-drains.md) and [send-window](send-window.md). No rate limits the link any more.
 
 ## Problem
 

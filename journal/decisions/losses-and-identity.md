@@ -1,5 +1,7 @@
 # Losses, replacements and duplicate identities
 
+> **Partly superseded** by [recovery-protocol](recovery-protocol.md). Forced and provisional losses are gone, and so is this rebuild of the system partition. Ordinary losses and incarnations remain.
+
 ## Problem
 
 In the first release, "lost" was a grow-only set that any node could add to: on an operator's word, or on seeing an empty

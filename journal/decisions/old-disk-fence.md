@@ -1,6 +1,6 @@
 # Restarting on a disk that may be old
 
-This is the first design. `restart-protocol.md` keeps its rule as the last resort, and replaces its treatment of lost voters.
+> **Partly superseded** by [restart-protocol](restart-protocol.md). Its rule remains as the last resort, without this treatment of lost voters.
 
 ## Problem
 

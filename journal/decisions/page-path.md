@@ -1,5 +1,7 @@
 # The page path
 
+> **Partly superseded** by [clean-pages](clean-pages.md). Block files remain, but they hold symbol blocks, and the server drops outdated records.
+
 ## Problem
 
 The headline is verified records per server CPU-second. With plain rows in Pebble (the `baseline`

@@ -1,5 +1,7 @@
 # The Raft log: shared segment files
 
+> **Partly superseded** by [direct-log](direct-log.md). The segment files remain. On ext4 and XFS they are written through io_uring.
+
 ## Problem
 
 Every write is synced on three nodes, and a node with one core has nothing else to pay for scans with. A bare loop of

@@ -1,5 +1,7 @@
 # Recovery from a survivor that is behind
 
+> **Superseded** by [recovery-planner](recovery-planner.md) and [recovery-protocol](recovery-protocol.md). `cluster recover` replaces `partition recover`.
+
 ## Problem
 
 `partition recover` had been tested only with a survivor that knew the newest descriptor. In a variant of the simulation, one node

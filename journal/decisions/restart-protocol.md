@@ -1,6 +1,6 @@
 # Evidence for a restart
 
-`exclusion-witnesses.md` replaces the choice of witnesses, the exclusion at a clean stop and the sole witness of a cluster of three.
+> **Partly superseded** by [exclusion-witnesses](exclusion-witnesses.md). The choice of witnesses, the exclusion at a clean stop and the sole witness of a cluster of three are replaced.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Rewriting with symbol blocks
 
+> **Partly superseded** by [later-rewrites](later-rewrites.md). The thresholds are higher now.
+
 ## Problem
 
 [Epochs](delta-compaction.md) assumed that a rewrite costs 4.8 µs a record, and let the deltas reach half of the files. With symbol blocks a rewrite copies records, at under 1 µs.

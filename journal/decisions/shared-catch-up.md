@@ -1,5 +1,7 @@
 # The end of a segmented export
 
+> **Partly superseded** by [exports-as-cuts](exports-as-cuts.md). An update to a new cut replaces the catch-up. The signs of life remain.
+
 ## Problem
 
 The last process to finish ran the catch-up of the whole order, at 1/N of `--max-rate`. With 8 segments and 0.27 writes a key during a pass of 10 s,

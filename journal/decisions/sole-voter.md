@@ -1,5 +1,7 @@
 # Evidence for a sole voter
 
+> **Partly superseded** by [recovery-planner](recovery-planner.md). The rule holds, but `cluster recover` replaces `--trust-disk` and `partition recover` as the way out.
+
 ## Problem
 
 After `partition recover`, the survivor is the only voter until repair. A copy of its disk from that time, restored after the

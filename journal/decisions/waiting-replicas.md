@@ -1,5 +1,7 @@
 # Ending the wait of a fenced replica
 
+> **Partly superseded** by [recovery-planner](recovery-planner.md). `cluster recover` replaces `--trust-disk` and forced losses.
+
 ## A wait must name a node
 
 `ListAwaitedNodes` tried to name only the members that a rule needed, and in some states that was nobody: a voter had answered

@@ -1,5 +1,7 @@
 # Noticing a rollback from the client
 
+> **Partly superseded** by [one-check-for-lost-writes](one-check-for-lost-writes.md). No check compares version counters any more. A watermark still names its prefix.
+
 ## Problem
 
 A job that spanned `partition recover`, or a restore of every disk, succeeded with records missing. A recovery changes the descriptor's

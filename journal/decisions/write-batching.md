@@ -1,5 +1,7 @@
 # Writes at a night's rate
 
+> **Partly superseded** by [write-cycle](write-cycle.md) and [active-follower](active-follower.md). A cycle replaces the sync interval. The standby remains.
+
 ## Problem
 
 At 500 client writes/s a node, a write cost 540 to 690 µs over three servers, against 36 µs at the peak. In a second, a one-core node made 2,570 polls, 1,720 sends,

@@ -1,5 +1,7 @@
 # The write path
 
+> **Partly superseded** by [write-batching](write-batching.md) and [write-cycle](write-cycle.md). A cycle replaces the held syncs, and the standby that is dropped here came back.
+
 ## Problem
 
 At the baseline, 1,500 writes/s on three one-core nodes took 43–57% of each core, against a target of 30%.

@@ -1,5 +1,7 @@
 # One policy for write latency
 
+> **Partly superseded** by [write-cycle](write-cycle.md) and [sequential-callers](sequential-callers.md). The sync pacer and the rule for sequential callers are replaced. The latency target and the admission of bulk writes remain.
+
 ## Problem
 
 Six rules decided when a sync started, and two controllers read the same latency with different limits: batching let 1% of writes exceed

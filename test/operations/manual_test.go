@@ -95,3 +95,25 @@ func TestGuaranteesNameExistingTests(t *testing.T) {
 		assert.True(t, isDefined[name], "no test file defines %s", name)
 	}
 }
+
+func TestJournalIndexListsEveryDecisionWithItsState(t *testing.T) {
+	t.Parallel()
+	statePattern := regexp.MustCompile(`\*\*(Partly s|S)uperseded\*\*`)
+	index := readRepositoryFile(t, "journal/README.md")
+	entries, err := fs.Glob(os.DirFS(repository), "journal/decisions/*.md")
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+	for _, entry := range entries {
+		line := regexp.MustCompile(`(?m)^- \[[^]]+\]\(decisions/` + regexp.QuoteMeta(path.Base(entry)) + `\).*`).FindString(index)
+		if assert.NotEmpty(t, line, "journal/README.md has no line for %s", entry) {
+			assert.Equal(t, statePattern.FindString(readRepositoryFile(t, entry)), statePattern.FindString(line), "the state of %s in journal/README.md", entry)
+		}
+	}
+}
+
+func TestPythonPackageHasTheVersionOfTheNewestRelease(t *testing.T) {
+	t.Parallel()
+	match := regexp.MustCompile(`(?m)^## (\d+\.\d+\.\d+)`).FindStringSubmatch(readRepositoryFile(t, "CHANGELOG.md"))
+	require.NotNil(t, match)
+	require.Contains(t, readRepositoryFile(t, "python/pyproject.toml"), "\nversion = \""+match[1]+"\"\n")
+}
