@@ -21,11 +21,11 @@ func newSalvageCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "salvage --data-dir DIR --output EXPORT",
 		Short: "Write the records in a stopped node's directory as a partial export",
-		Long: `Write the records in a stopped node's data directory, or in a quarantine directory, as a
+		Long: `Write the records and legal holds in a stopped node's data directory, or in a quarantine directory, as a
 partial export for "telwick import --allow-partial". It needs no cluster, and does not change DIR.
 
 It includes the writes that are only in the Raft log, even the last ones, which may not have been
-acknowledged. It skips and names what is unreadable, and exits 1 if it finds no record.`,
+acknowledged. It skips and names what is unreadable, and exits 1 if it finds neither a record nor a hold.`,
 		Args: cobra.NoArgs,
 	}
 	directory := command.Flags().String("data-dir", "", "a data directory, or a set-aside-* directory in one")
@@ -77,9 +77,13 @@ func salvageState(command *cobra.Command, state *server.OfflineState, output blo
 	if err != nil {
 		return classifyJobError(err, "Run it again with a new --output.")
 	}
-	if result.RecordCount == 0 {
+	if result.RecordCount+result.HoldCount == 0 {
 		return withExitCode(exitNegative, errors.New("the directory holds no readable record"))
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "salvaged %d records; %d problems\n", result.RecordCount, result.ProblemCount)
+	holdSummary := ""
+	if result.HoldCount > 0 {
+		holdSummary = fmt.Sprintf(" and %d legal holds", result.HoldCount)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "salvaged %d records%s; %d problems\n", result.RecordCount, holdSummary, result.ProblemCount)
 	return err
 }

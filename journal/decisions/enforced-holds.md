@@ -42,6 +42,7 @@ Those runs were noisy: the load average was 17 to 50. In a profile of the batche
 - **A continuous backup and a following copy** compare an additive digest, which no split changes, and list holds only when it differs. The backup then rewrites the segment's whole file: 709 KB for a million holds of one tag.
 - **An import and a copy** add holds after the records, because the holds would refuse those. A following copy lifts a hold that it carried, writes the record, and adds the hold again, under its lock.
 - **An export with holds has format version 5,** so that release 0.3.0 refuses it and does not drop them silently. One without keeps its version.
+- **`salvage`** at first had no holds, so a cluster that was rebuilt from its disks lost them silently. It now takes them from each replica's state after its log, and from retained spans.
 - **`audit`** counts `not_enforced` as a finding only if the cluster or the baseline has a hold, or with `--require-enforced`. Otherwise every nightly audit would fail after the upgrade.
 
 The restore drill imports into the same cluster each time, so the holds of one drill refused the next. Its script now removes them first.
@@ -59,6 +60,6 @@ The restore drill imports into the same cluster each time, so the holds of one d
 
 ## Not done
 
-- `salvage` carries no holds. Without a replica's state it can also replay a write that a hold refused.
+- Without a replica's state, `salvage` has only the holds in its log, and can replay a write that another hold refused. It reports that. Chunks from the raw tables would include removed holds, which would refuse acknowledged writes.
 - A user with the write role can remove holds that a copy carried, by running a copy from a source without them.
 - A move can take a node past the memory limit for holds, which only refuses new ones.

@@ -1,4 +1,4 @@
-// Package salvage writes the readable records of a node's state as a partial export.
+// Package salvage writes the readable records and legal holds of a node's state as a partial export.
 package salvage
 
 import (
@@ -33,6 +33,7 @@ type Options struct {
 // Result describes the export.
 type Result struct {
 	RecordCount  int64
+	HoldCount    int64
 	ProblemCount int
 }
 
@@ -64,18 +65,18 @@ func Run(ctx context.Context, output blob.Store, options Options) (result Result
 		result.ProblemCount++
 		options.OnProblem(problem)
 	}
-	err = writeState(ctx, session, options.LostWritesPath, offline.Options{LogDirectory: options.LogDirectory, SalvageOptions: storage.SalvageOptions{
+	err = writeState(ctx, output, session, options.LostWritesPath, offline.Options{LogDirectory: options.LogDirectory, SalvageOptions: storage.SalvageOptions{
 		FS: vfs.Default, Link: os.Symlink, SourceDirectory: options.StoreDirectory, WorkDirectory: workDirectory,
 		IsSystemKey: options.IsSystemKey, OnProblem: reportProblem,
 	}})
 	if err != nil {
 		return result, cmp.Or(context.Cause(ctx), err)
 	}
-	result.RecordCount = archive.CountRecords(session.Files)
+	result.RecordCount, result.HoldCount = archive.CountRecords(session.Files), session.Header.CountHolds()
 	return result, cmp.Or(context.Cause(ctx), session.Release(ctx, nil))
 }
 
-func writeState(ctx context.Context, session *archive.Session, lostWritesPath string, options offline.Options) (err error) {
+func writeState(ctx context.Context, output blob.Store, session *archive.Session, lostWritesPath string, options offline.Options) (err error) {
 	var records *offline.Copy
 	if lostWritesPath != "" {
 		records, err = offline.OpenLostWrites(lostWritesPath, options.SalvageOptions)
@@ -86,6 +87,11 @@ func writeState(ctx context.Context, session *archive.Session, lostWritesPath st
 		return err
 	}
 	defer records.Engine.Close()
+	if lostWritesPath == "" {
+		if err := writeHolds(ctx, output, session, records, options.OnProblem); err != nil {
+			return err
+		}
+	}
 	uncertain, err := writeIntervals(ctx, session, records.Engine, &records.Owned, options.OnProblem)
 	if err != nil || uncertain.IsEmpty() {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -31,8 +32,9 @@ func createStore(t *testing.T, recentValue []byte, isRetained bool) (directory s
 		require.NoError(t, err)
 		batch := engine.NewBatch()
 		state := statemachine.Import(&pb.ReplicaState{
-			Partition: &pb.Descriptor{PartitionId: pb.SystemPartitionID + 1, Start: position.Start().Encode(), End: position.End().Encode()},
-			Applied:   &pb.AppliedState{NextVersion: 3},
+			Partition:  &pb.Descriptor{PartitionId: pb.SystemPartitionID + 1, Start: position.Start().Encode(), End: position.End().Encode()},
+			Applied:    &pb.AppliedState{NextVersion: 3},
+			HoldChunks: [][]byte{hold.Append(nil, hold.Hold{Key: []byte("old1"), Case: "case"})},
 		})
 		if isRetained {
 			var replacement storage.Replacement
@@ -74,6 +76,12 @@ func salvageStore(t *testing.T, directory string) (Result, error) {
 func TestRetainedSpanIsSalvaged(t *testing.T) {
 	result, _ := salvageStore(t, createStore(t, nil, true))
 	require.EqualValues(t, oldRecordCount+100, result.RecordCount)
+	require.EqualValues(t, 1, result.HoldCount)
+}
+
+func TestStoredHoldsAreSalvaged(t *testing.T) {
+	result, _ := salvageStore(t, createStore(t, nil, false))
+	require.EqualValues(t, 1, result.HoldCount)
 }
 
 func TestDamagedTableDoesNotHideIntactBlockFiles(t *testing.T) {

@@ -69,6 +69,14 @@ func (t *Table) listChunks() []*chunk {
 	return t.chunks
 }
 
+// AppendHolds appends every hold of t to holds, in order.
+func (t *Table) AppendHolds(holds []Hold) []Hold {
+	for _, c := range t.listChunks() {
+		holds = append(holds, c.listHolds()...)
+	}
+	return holds
+}
+
 // ListEncodedChunks returns the immutable argument of ParseTable. How it divides the holds differs between equal tables.
 func (t *Table) ListEncodedChunks() (encodedChunks [][]byte) {
 	encodedChunks = slices.Grow(encodedChunks, len(t.listChunks()))

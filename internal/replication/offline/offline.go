@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -27,6 +28,8 @@ type Copy struct {
 	Owned position.Set
 	// Histories holds the parts of Owned whose replica has a readable state.
 	Histories []*pb.SpanHistory
+	// HoldTables has the legal holds of each part of Histories, and those that the logs without a state add.
+	HoldTables []*hold.Table
 	// logged holds the applied write entries of the replicas without a state, in the order of their versions.
 	logged []loggedEntry
 }

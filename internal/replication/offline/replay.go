@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -40,6 +41,8 @@ func (r *replayer) addRetainedSpans(spans []*pb.RetainedSpan) {
 	for _, span := range spans {
 		r.Owned.Add(span.Interval())
 		r.Histories = append(r.Histories, statemachine.DescribeRetainedSpan(span))
+		holds, _ := hold.ParseTable(span.GetState().GetHoldChunks()) // LoadRetainedSpans has checked them.
+		r.HoldTables = append(r.HoldTables, holds.Clip(span.Interval()))
 	}
 }
 
@@ -106,7 +109,7 @@ func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State)
 			return err
 		}
 	}
-	r.Histories = append(r.Histories, state.DescribeHistory())
+	r.Histories, r.HoldTables = append(r.Histories, state.DescribeHistory()), append(r.HoldTables, state.GetHolds())
 	return nil
 }
 
@@ -145,6 +148,7 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 			r.logged = append(r.logged, loggedEntry{term: stored.GetTerm(), index: stored.GetIndex(), endVersion: state.NewWatermark().NextVersion})
 		}
 	}
+	r.HoldTables = append(r.HoldTables, state.GetHolds())
 	return nil
 }
 
