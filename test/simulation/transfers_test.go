@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -29,7 +30,7 @@ const (
 
 func init() {
 	requiredCounters = append(requiredCounters, "transfers applied", "transfers with a failed condition", "transfers with an unknown outcome",
-		"transfers in a divided tag", "ledgers in one page", "ledgers in several pages of a cut")
+		"transfers in a divided tag", "ledgers in one page", "ledgers in several pages of a cut", "splits refused within a tag")
 }
 
 func formatLedgerTag(index int) string { return fmt.Sprint(ledgerPrefix, index, "}") }
@@ -76,8 +77,11 @@ func (w *workload) runLedgerSplits(ctx context.Context) {
 		request := &pb.SplitRequest{PartitionId: partition.ID, Epoch: partition.Epoch, Position: position.OfKey(key).Encode()}
 		for _, address := range endpoints { // Only the leader accepts it.
 			callCtx, cancel := context.WithTimeout(ctx, time.Second)
-			_, _ = wire.MethodSplit.Call(callCtx, pool, wire.Target{Address: address}, request)
+			_, err = wire.MethodSplit.Call(callCtx, pool, wire.Target{Address: address}, request)
 			cancel()
+			if err != nil && strings.Contains(err.Error(), setting.MaxAtomicTagSize.Name) {
+				w.count("splits refused within a tag")
+			}
 		}
 		if partition, err = w.admin.LocatePartition(ctx, key); err == nil && partition.Start == position.OfKey(key) {
 			ledgerIndex++
@@ -114,6 +118,9 @@ func (w *workload) transfer(ctx context.Context, c *client.Client, tag string, c
 		w.count("transfers with a failed condition")
 	case errors.Is(err, client.ErrNotAtomic):
 		w.count("transfers in a divided tag")
+		if w.config.hasWholeTags() {
+			w.reportFailure("divided: %s is below the default max-atomic-tag-size: %v", tag, err)
+		}
 	case !strings.Contains(err.Error(), "needs feature level"):
 		w.checkError(ctx, err)
 	}
