@@ -104,3 +104,8 @@ a key from that time was in the cluster afterwards (295 keys) or in a quarantine
 
 Each history can move a voter, and give one replica ID to different nodes. Membership therefore compares the node too, and the replica of the lost history waits for a removal notice, which quarantines its writes.
 With equal epochs, nothing orders the two descriptors. The replica that cannot pass its fence then yields. Its node's directory keeps the other descriptor, so readiness ignores a replica that has a tombstone.
+
+At first, a fenced replica also yielded to such a descriptor in its node's directory. That was wrong: a directory keeps the first descriptor of an epoch that it receives, and every start is fenced.
+The node of the lost history returned 8 ms after the move, and gave its descriptor to the target before the controller did. The target then waited for a removal notice that no member would send, and the partition
+kept two working replicas. `TestReplicaIsQuarantinedIfAnEqualEpochHasItsIDOnAnotherNode` failed in 6 of 90 runs, and in 6 of 30 under more load; ring placement was a wrong guess.
+Now only a member's answer or notice counts at an equal epoch (`TestVoterPassesItsFenceAlthoughItsDirectoryHasItsIDOnAnotherNode`).

@@ -135,7 +135,7 @@ func (g *Group) recordFenceAnswer(replicaID uint64, answer *pb.FenceAnswer) {
 		return
 	}
 	if answer.Partition != nil {
-		g.ObserveDescriptor(answer.Partition)
+		g.observeMemberDescriptor(answer.Partition)
 	}
 	g.fence.recordAnswer(replicaID, answer)
 	// After a restore of its peers, only the directory may know that the voters have been replaced.

@@ -59,8 +59,16 @@ func (g *Group) MustApplyBeforeRemoval(newer *pb.Descriptor) bool {
 }
 
 // ObserveDescriptor handles a committed descriptor of this partition from elsewhere. A newer one
-// without this replica causes its Removal, or a request for a removal notice.
+// without this replica causes its Removal, or a request for a removal notice. One of an equal
+// epoch is ignored, because it may be that of a lost history, and every start is fenced.
 func (g *Group) ObserveDescriptor(descriptor *pb.Descriptor) {
+	if descriptor.GetEpoch() > g.descriptor.Epoch {
+		g.observeMemberDescriptor(descriptor)
+	}
+}
+
+// observeMemberDescriptor is ObserveDescriptor for the applied descriptor of a member, which also counts at an equal epoch.
+func (g *Group) observeMemberDescriptor(descriptor *pb.Descriptor) {
 	if g.IsRemovedBy(descriptor) && (g.mayHoldSplitBefore(descriptor) || g.mayHoldLastCopy(descriptor)) {
 		g.deferRemoval()
 		for _, member := range descriptor.Members {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
@@ -198,6 +199,21 @@ func TestNodeIsNotReadyWhileAVoterIsFencedOrMissing(t *testing.T) {
 		c.startNode(4)
 		c.nodes[4].ObserveDescriptors([]*pb.Descriptor{c.waitForLeader(firstPartitionID).Partition})
 		requireReadyOnlyAfterHealing(4)
+	})
+}
+
+// A directory keeps the first descriptor of an epoch that it receives, which can be that of a lost history.
+func TestVoterPassesItsFenceAlthoughItsDirectoryHasItsIDOnAnotherNode(t *testing.T) {
+	runCluster(t, 4, func(_ *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 5)
+		restartedID, lost := c.listFollowers()[0], proto.CloneOf(c.waitForLeader(firstPartitionID).Partition)
+		lost.FindMemberOnNode(restartedID).NodeId = 4
+		c.directoryRoute.Store(&pb.Route{Partition: lost})
+		c.crashNode(restartedID)
+		c.startNode(restartedID)
+		c.nodes[restartedID].ObserveDescriptors([]*pb.Descriptor{lost})
+		c.waitUntil("the node is ready", c.nodes[restartedID].IsReady)
+		c.requireKeys(keys, restartedID)
 	})
 }
 
