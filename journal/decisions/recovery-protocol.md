@@ -31,7 +31,7 @@ plan beneath its own, because an abort must not make a node forget a vote.
 | --- | --- | --- |
 | When a node reopens its data | After the decision. The seal only stops the event loop | At the seal: a closed port cannot be told from a crash, the coordinator would have to outlive its instance, and a slow open would fail every attempt |
 | How the protocol crosses timelines | Connections without a node identity, and a check in each handler | An exception in the handshake, which every other message would share |
-| What a node stores | Its own part of the plan | The whole plan: about 10 MB for each of 1,000 nodes (an estimate) |
+| What a node stores | Its own part of the plan, and the [intervals that may have lost writes](../bugs/bystander-omits-a-recovery.md) | The whole plan: about 10 MB for each of 1,000 nodes (an estimate) |
 | Who takes over | Groups of doubling size by rank, 0.5 s apart | All at once is quadratic. One at a time takes minutes behind a dead zone |
 | Whom the second phase of a takeover asks | The nodes that answered the first | All: with a cut-off coordinator, each phase and the announcement waited 3 s, and the pause lasted 16 s instead of 13 s |
 | A node returns during the wait | The attempt is undone | Evicting it, although it may hold the only copy of a write |

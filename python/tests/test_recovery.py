@@ -28,7 +28,7 @@ def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Pat
             segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
             for index in (0, 1):  # Only the first has a token.
                 with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*through a recovery"):
-                    list(reader.scan_pages(segments[index]))  # A node with outdated routes reports it only at its interval.
+                    next(reader.scan_pages(segments[index]))
 
             restarted = telwick.Checkpoint.from_json(reader.start_scan().to_json())
             assert restarted.recoveries

@@ -60,11 +60,11 @@ func (p *RecoveryPlan) ListAbandoned() (intervals []position.Interval) {
 }
 
 // SelectNode returns the part of the plan that nodeID applies, without keys: the intervals of which it has records,
-// the system partition and the abandoned intervals.
+// the system partition, and the intervals that may have lost writes, which its gateway must report from its first response.
 func (p *RecoveryPlan) SelectNode(nodeID uint64) *RecoveryPlan {
 	part := &RecoveryPlan{Timeline: p.Timeline}
 	for _, rebuilt := range p.Intervals {
-		if descriptor := rebuilt.Partition; descriptor.IsSystem() || descriptor.IsAbandoned() || slices.Contains(rebuilt.HolderNodeIds, nodeID) {
+		if descriptor := rebuilt.Partition; descriptor.IsSystem() || rebuilt.Quorum != Quorum_QUORUM_PRESENT || slices.Contains(rebuilt.HolderNodeIds, nodeID) {
 			part.Intervals = append(part.Intervals, &RebuiltInterval{Partition: descriptor, Quorum: rebuilt.Quorum, LineageSequence: rebuilt.LineageSequence})
 		}
 	}
