@@ -1,15 +1,21 @@
+import random
 import socket
 import subprocess
 import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
+from itertools import islice
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 CLUSTER_SIZE = 3
 TIMEOUT_SECONDS = 120
+# These are below the ephemeral range, so that no outgoing connection takes a node's port before its start or restart.
+FREE_PORTS = range(10_000, 26_000)
+
+_reservations: list[socket.socket] = []
 
 
 @dataclass
@@ -19,10 +25,23 @@ class Cluster:
     processes: list[subprocess.Popen[bytes]]
 
 
+def reserve_port(port: int) -> bool:
+    """Bind the UDP port with the number port until this process ends, as the Go tests do, if its TCP port is free too."""
+    reservation = socket.socket(type=socket.SOCK_DGRAM)
+    try:
+        reservation.bind(("127.0.0.1", port))
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        reservation.close()
+        return False
+    _reservations.append(reservation)
+    return True
+
+
 def find_free_addresses(count: int) -> list[str]:
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    """Return loopback addresses on which nothing listens, and that no other test gets."""
+    ports = islice(filter(reserve_port, random.sample(FREE_PORTS, len(FREE_PORTS))), count)
+    return [f"127.0.0.1:{port}" for port in ports]
 
 
 def run_command(*arguments: str | Path) -> str:
