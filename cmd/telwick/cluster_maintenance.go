@@ -24,6 +24,7 @@ func newMaintenanceStartCommand() *cobra.Command {
 are not repaired, no replica is rebalanced, and auto-recover-after starts no recovery.
 
 Repeat the command to change the end. While another zone is in maintenance, it exits 2.
+It exits 1 if a partition has no quorum outside the zone, as in a cluster of one zone.
 Run "telwick node ok-to-stop --zone ZONE" before you stop the nodes.`,
 		Args: cobra.NoArgs,
 	}

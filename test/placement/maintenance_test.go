@@ -138,6 +138,22 @@ func TestInvalidMaintenanceChangesNothing(t *testing.T) {
 	})
 }
 
+func TestMaintenanceOfAZoneWithAMajorityOfVotersIsRefused(t *testing.T) {
+	for _, nodeZones := range []string{"aaa", "aab"} {
+		synctest.Test(t, func(t *testing.T) {
+			remaining := nodeZones
+			c := cluster{virtualcluster.StartOfSize(t, 3, 3, func(config *server.Config) { config.Zone, remaining = remaining[:1], remaining[1:] })}
+			_, err := c.Admin.StartMaintenance(t.Context(), "a", time.Hour)
+			require.ErrorContains(t, err, `4 partitions have no quorum outside zone "a"`)
+			require.True(t, pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION))
+			require.Nil(t, c.GetStatusAfter(time.Second).Maintenance)
+			if nodeZones == "aab" {
+				c.startMaintenance("b", time.Hour)
+			}
+		})
+	}
+}
+
 func TestMaintenanceNeedsFeatureLevel2(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, func(config *server.Config) {

@@ -25,9 +25,15 @@ func (c *Controller) StartMaintenance(ctx context.Context, request *pb.Maintenan
 		if zones := c.listZonesLocked(); !slices.Contains(zones, request.Zone) {
 			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no node has the zone %q; the zones are %q", request.Zone, zones)
 		}
-		if current := c.expireMaintenanceLocked(); current.Zone != "" && current.Zone != request.Zone {
+		current := c.expireMaintenanceLocked()
+		if current.Zone != "" && current.Zone != request.Zone {
 			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "zone %q is in maintenance until %s, and only one zone can be; run `telwick cluster maintenance stop` first",
 				current.Zone, current.EndTime.Format(time.RFC3339))
+		}
+		// An extension is never refused, since the zone's nodes may already be down.
+		if count := c.countQuorumLossesLocked(request.Zone); count > 0 && current.Zone == "" {
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "%d partitions have no quorum outside zone %q, and would stop with its nodes; "+
+				"restart one node at a time, after `telwick node ok-to-stop ID`", count, request.Zone)
 		}
 		c.storeSettingLocked(setting.MaintenanceName, next.Format())
 		c.config.Logger.Info("a maintenance started", "zone", next.Zone, "end_time", next.EndTime)
@@ -58,6 +64,20 @@ func (c *Controller) expireMaintenanceLocked() setting.Maintenance {
 	}
 	c.endMaintenanceLocked()
 	return setting.Maintenance{}
+}
+
+// countQuorumLossesLocked counts the partitions whose voters outside zone are no quorum, even if all of them run.
+func (c *Controller) countQuorumLossesLocked(zone string) (count int) {
+	isOutside := func(member *pb.Member) bool {
+		node := c.nodes[member.NodeId]
+		return node == nil || node.record.Zone != zone
+	}
+	for _, partition := range c.partitions {
+		if !partition.route.GetPartition().HasQuorum(isOutside) {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Controller) listZonesLocked() []string {
