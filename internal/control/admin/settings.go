@@ -27,7 +27,12 @@ func (c *Client) SetSetting(ctx context.Context, name, value string) error {
 }
 
 func (c *Client) storeSetting(ctx context.Context, request *pb.SettingRequest) error {
-	return c.run(ctx, func(o *operation) error { return callController(o, wire.MethodSetSetting, request) })
+	err := c.run(ctx, func(o *operation) error { return callController(o, wire.MethodSetSetting, request) })
+	// The name is valid in this release. Release 0.3.0 has no other code for a name that it lacks.
+	if pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) && strings.Contains(err.Error(), "unknown setting") {
+		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the controller runs an earlier release, which has no setting %s; upgrade every node first", request.Name)
+	}
+	return err
 }
 
 // controllerTimeout is how long GetSettings waits for an election of the system partition.
