@@ -33,6 +33,9 @@ Scan load is balanced through leaders, since clients read from the leader, and m
 reads every byte equally often, and a measured rate only shows where the jobs happen to be. A partition counts
 as hot only above twice the mean rate, smoothed over a minute.
 
+That rate at first lacked the pages of cuts, and so every export: only live replicas counted pages. A counter in each pin would credit the wrong
+side after a split, and an event for each page would wake the loop, which a page of a cut otherwise avoids. So the loop gets such pages 256 at a time, and credits the replica that now owns each.
+
 ## Result
 
 `TestLargeClusterGrowsAndLosesAZone`, with 3 zones. Each event must move about a third of the bytes.

@@ -160,7 +160,7 @@ func (s *shared) pinIfCut(applier *statemachine.Applier, entries []statemachine.
 
 // OpenCutReader returns the reader for a page of a cut that starts at from.
 func (n *Node) OpenCutReader(cutID uint64, from position.Position) (*pins.Reader, error) {
-	return n.pins.OpenReader(cutID, from, n.scanMeter.addRecords, func(err error) {
+	return n.pins.OpenReader(cutID, from, func(recordCount int) { n.countCutPage(from, recordCount) }, func(err error) {
 		n.metrics.damagedPins.Inc()
 		n.config.Logger.Warn("closed a pin that is unreadable", "cut", pb.FormatCutID(cutID), "error", err)
 	})

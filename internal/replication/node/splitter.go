@@ -225,6 +225,7 @@ func (s *splitter) splitIfTooLarge(l *loop, r *replica, limits splitpolicy.Limit
 func (s *splitter) runLoadWindows() {
 	for wakeup.Sleep(s.executor.ctx, splitpolicy.WindowSeconds*time.Second) == nil {
 		s.scanMeter.endWindow()
+		s.executor.post(s.scanMeter.creditCutPages)
 		s.executor.post(s.endLoadWindow)
 	}
 }
