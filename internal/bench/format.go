@@ -81,12 +81,22 @@ func (r *Report) writeResourceRows(table io.Writer) {
 		fmt.Fprintf(table, "Page cache\t%s a node; each node stores at least %.2f times its own\n", formatPerNode(r.PageCacheBytes), r.DataOverCache)
 	}
 	if cost := r.WriteCost; cost.CPUMicros > 0 {
-		fmt.Fprintf(table, "Per %s, without scans\t%.0f µs of process time, %.0f µs of core time, %.2f wakeups, %.2f syncs, %.2f packets, over all servers\n",
-			cost.Operation, cost.CPUMicros, cost.CoreMicros, cost.Wakeups, cost.Syncs, cost.Packets)
+		fmt.Fprintf(table, "Per %s, without scans\t%.0f µs of process time%s, %.2f wakeups, %.2f syncs%s, over all servers\n",
+			cost.Operation, cost.CPUMicros, formatIfMeasured(", %.0f µs of core time", cost.CoreMicros),
+			cost.Wakeups, cost.Syncs, formatIfMeasured(", %.2f packets", cost.Packets))
 	}
 }
 
+// formatIfMeasured returns "" for a value of 0, which stands for a figure that the run has not measured.
+func formatIfMeasured(format string, value float64) string {
+	if value == 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, value)
+}
+
 func (r *Report) writeLatencyRows(table io.Writer) {
+	const worstNodeFormat = "; worst node's p99 %.2f ms"
 	fmt.Fprintf(table, "Writes\t%s/s; longest gap %.0f ms\n", formatCount(r.WritesPerSecond), r.LongestWriteGap)
 	if r.BulkKeysPerSecond > 0 {
 		fmt.Fprintf(table, "Bulk load\t%s keys/s\n", formatCount(r.BulkKeysPerSecond))
@@ -98,8 +108,8 @@ func (r *Report) writeLatencyRows(table io.Writer) {
 	}{
 		{"Write latency", r.Write, "; gate " + r.LatencyGate},
 		{"  worst node", r.WorstNodeWrite, fmt.Sprintf(" (node %d)", r.WorstNodeID)},
-		{"  without scans", r.WriteWithoutScans, fmt.Sprintf("; %.2f cores a node; worst node's p99 %.2f ms", r.CoresWithoutScans, r.WorstNodeWriteWithoutScans.P99)},
-		{"  beside a bulk load", r.WriteDuringBulkLoad, fmt.Sprintf("; worst node's p99 %.2f ms", r.WorstNodeWriteDuringBulkLoad.P99)},
+		{"  without scans", r.WriteWithoutScans, fmt.Sprintf("; %.2f cores a node", r.CoresWithoutScans) + formatIfMeasured(worstNodeFormat, r.WorstNodeWriteWithoutScans.P99)},
+		{"  beside a bulk load", r.WriteDuringBulkLoad, formatIfMeasured(worstNodeFormat, r.WorstNodeWriteDuringBulkLoad.P99)},
 		{"  1 MiB values", r.LargeWrite, ""},
 		{"  writer's own delay", r.Lateness, ""},
 		{"  bare probe", r.Probe, ""},
