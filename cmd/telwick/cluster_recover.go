@@ -158,7 +158,7 @@ func describeNewCluster(clusterID string) []string {
 		fmt.Sprintf("2. Restart every client. Give those that are pinned --cluster-id %s.", clusterID),
 		fmt.Sprintf("3. Start empty nodes with --cluster-name %s.", clusterID),
 		"4. Start each backup chain again with a full export in a new location. Checkpoints and watermarks of the former cluster are refused.",
-		"5. Run each audit once without its baseline, and keep that result as the new baseline.",
+		"5. Audit the legal holds against each former baseline with --allow-foreign-baseline, and export a new baseline.",
 	}
 }
 
