@@ -40,7 +40,9 @@ Those runs were noisy: the load average was 17 to 50. In a profile of the batche
 
 - **An export** reads a part's holds as of its cut, beside the scan. It releases no interval of the cut until their file is committed. It retries an unavailable partition for as long as the scan runs.
 - **A continuous backup and a following copy** compare an additive digest, which no split changes, and list holds only when it differs. The backup then rewrites the segment's whole file: 709 KB for a million holds of one tag.
-- **An import and a copy** add holds after the records, because the holds would refuse those. A following copy lifts a hold that it carried, writes the record, and adds the hold again, under its lock.
+- **An import and a copy** add holds after the records, because the holds would refuse those. If the source has removed a hold and added it again, a copy removes the carried one, writes the records, and adds it again, under its lock.
+  It tells that by the hold's **generation**, which costs 4 bytes. Before that, a following copy removed any carried hold that refused it, and a one-time copy stayed locked.
+  A refusal alone proves nothing: the destination may have created the key under a carried prefix, and a copy must not overwrite that.
 - **An export with holds has format version 5,** so that release 0.3.0 refuses it and does not drop them silently. One without keeps its version.
 - **`salvage`** at first had no holds, so a cluster that was rebuilt from its disks lost them silently. It now takes them from each replica's state after its log, and from retained spans.
 - **`audit`** counts `not_enforced` as a finding only if the cluster or the baseline has a hold, or with `--require-enforced`. Otherwise every nightly audit would fail after the upgrade.

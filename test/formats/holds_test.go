@@ -63,6 +63,7 @@ func writeHoldsFixture(t *testing.T, directory string) {
 func collectHolds(t *testing.T, holds iter.Seq2[hold.Hold, error]) (collected []hold.Hold) {
 	for h, err := range holds {
 		require.NoError(t, err)
+		h.Generation = 0 // The partition has chosen it.
 		collected = append(collected, h)
 	}
 	return collected

@@ -1,7 +1,6 @@
 package holds
 
 import (
-	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/jobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func newCopyJob(t *testing.T, source, destination processCluster, flags ...string) *jobtest.CopyJob {
@@ -57,7 +55,6 @@ func TestCopyKeepsANewKeyUnderACarriedPrefix(t *testing.T) {
 	require.Contains(t, destination.ReadRecords(t), "{u}/photo/3")
 }
 
-// A pass that removed the carried hold would also delete the destination's key in TestCopyKeepsANewKeyUnderACarriedPrefix.
 func TestCopyUpdatesAKeyWhoseHoldWasRemovedAndAddedAgain(t *testing.T) {
 	t.Parallel()
 	source, destination := startCluster(t, newRecords()), startCluster(t, nil)
@@ -66,20 +63,33 @@ func TestCopyUpdatesAKeyWhoseHoldWasRemovedAndAddedAgain(t *testing.T) {
 	source.Run(t, 0, "hold", "remove", "--case", "second")
 	source.PutRecords(t, jobtest.RecordMap{"invoice": "unpaid"})
 	source.addSampleHolds(t)
+	require.NotContains(t, newCopyJob(t, source, destination, "--delete", "--dry-run").Run(t, 0).Stderr, "legal hold")
+	newCopyJob(t, source, destination, "--delete").Run(t, 0)
+	requireSameState(t, source, destination)
 
-	job := newCopyJob(t, source, destination, "--delete")
-	command := job.Start(t)
-	var violation error
-	if err := command.Wait(); err != nil {
-		require.Equal(t, 1, command.ProcessState.ExitCode(), "stderr: %s", &command.Stderr)
-		require.Contains(t, command.Stderr.String(), "under a legal hold, and were neither overwritten nor deleted:\n  \"invoice\"")
-		violation = fmt.Errorf("the carried hold refuses the source's new value: %w", err)
+	// The source has added the hold on the prefix twice, and never removed it.
+	destination.PutRecords(t, jobtest.RecordMap{"{u}/photo/3": "uploaded after the copy"})
+	source.addSampleHolds(t)
+	require.Contains(t, newCopyJob(t, source, destination, "--delete", "--overwrite").Run(t, 1).Stderr, `"{u}/photo/3"`)
+}
+
+func TestCopyCarriesAHoldThatIsRemovedAndAddedAgainDuringItsPass(t *testing.T) {
+	t.Parallel()
+	records := jobtest.MakeSmallRecords(500, "old")
+	source, destination := startCluster(t, records), startCluster(t, nil)
+	arguments := []string{"hold", "add", "--case", "case"}
+	for key := range records {
+		arguments = append(arguments, "--key", key)
 	}
-	knownissue.ExpectFailure(t, violation)
-
-	// The documented remedy.
-	destination.Run(t, 0, "hold", "remove", "--case", "second")
-	job.Run(t, 0)
+	source.Run(t, 0, arguments...)
+	newCopyJob(t, source, destination).Run(t, 0)
+	command := newCopyJob(t, source, destination, "--delete").StartSlowPass(t)
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+	source.Run(t, 0, "hold", "remove", "--case", "case")
+	source.PutRecords(t, jobtest.MakeSmallRecords(500, "new"))
+	source.Run(t, 0, arguments...)
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	command.WaitForExit(t, 0)
 	requireSameState(t, source, destination)
 }
 

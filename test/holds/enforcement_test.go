@@ -63,6 +63,7 @@ func (c virtualCluster) listHolds(query kvclient.HoldQuery) (holds []hold.Hold) 
 	query.Interval = position.All()
 	for h, err := range c.Store.ListHolds(c.Context(), query) {
 		require.NoError(c, err)
+		h.Generation = 0 // The partition has chosen it.
 		holds = append(holds, h)
 	}
 	return holds

@@ -75,15 +75,12 @@ func (f *follower) run(ctx context.Context, holds *holdCopier, checkDestination 
 func (f *follower) runRoundWithHolds(ctx context.Context, meter *progress.Meter, holds *holdCopier) (*pb.CutOver, error) {
 	cutOver, err := f.runRound(ctx, meter)
 	if refusal, isHeld := errors.AsType[*writejob.HeldError](err); isHeld {
-		if hasLifted, err := holds.liftCovering(ctx, refusal.Keys); err != nil || !hasLifted {
-			return nil, cmp.Or(err, error(refusal))
-		}
-		return nil, nil // The next round repeats the changes.
+		return nil, holds.explainRefusal(ctx, refusal) // The next round repeats the changes.
 	}
 	if err == nil {
 		err = holds.addMissing(ctx)
 	}
-	if err != nil || (cutOver == nil && holds.hasCompared) {
+	if err != nil || cutOver == nil {
 		return nil, err
 	}
 	if hasChanged, err := holds.compareIfChanged(ctx); hasChanged || err != nil {

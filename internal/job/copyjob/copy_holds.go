@@ -1,12 +1,9 @@
 package copyjob
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
-	"slices"
-	"strings"
 
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -22,9 +19,8 @@ type holdCopier struct {
 	query       kvclient.HoldQuery
 	sourceID    uint64
 
-	// summary identifies the source's holds at the last compare, if hasCompared.
-	summary     hold.Summary
-	hasCompared bool
+	// summary identifies the source's holds at the last compare.
+	summary hold.Summary
 	// missing has the holds of that moment that the destination lacks, in order.
 	missing []hold.Hold
 }
@@ -42,7 +38,7 @@ func (h *holdCopier) compareIfChanged(ctx context.Context) (hasChanged bool, err
 	if err != nil {
 		return false, fmt.Errorf("source: %w", err)
 	}
-	if h.hasCompared && summary == h.summary {
+	if summary == h.summary {
 		return false, nil
 	}
 	_, err = h.compare(ctx)
@@ -64,11 +60,11 @@ func (h *holdCopier) compare(ctx context.Context) (hasReleased bool, err error) 
 	if err != nil {
 		return false, fmt.Errorf("destination: %w", err)
 	}
-	h.hasCompared = true
 	return len(released) > 0, nil
 }
 
-// listReleased returns the carried holds that the source has released, in order. It sets missing, and changes no cluster.
+// listReleased returns the carried holds that the source has released, in order, even if it has added them again: their keys may have
+// changed in between. It sets missing, and changes no cluster.
 func (h *holdCopier) listReleased(ctx context.Context) (released []hold.Hold, err error) {
 	nextExisting, stop := iter.Pull2(h.destination.Client.ListHolds(ctx, h.query))
 	defer stop()
@@ -76,14 +72,16 @@ func (h *holdCopier) listReleased(ctx context.Context) (released []hold.Hold, er
 	// skipExisting passes the destination's holds up to limit, or all if that is nil. It reports whether one equals limit.
 	skipExisting := func(limit *hold.Hold) (isFound bool) {
 		for hasExisting && destinationErr == nil && (limit == nil || hold.Compare(existing, *limit) <= 0) {
-			if isFound = limit != nil && hold.Compare(existing, *limit) == 0; !isFound && existing.SourceID == h.sourceID {
+			isCarried := existing.SourceID == h.sourceID
+			isFound = limit != nil && hold.Compare(existing, *limit) == 0 && (!isCarried || existing.Generation == limit.Generation)
+			if isCarried && !isFound {
 				released = append(released, existing)
 			}
 			existing, destinationErr, hasExisting = nextExisting()
 		}
 		return isFound
 	}
-	h.summary, h.hasCompared, h.missing = hold.Summary{}, false, nil
+	h.summary, h.missing = hold.Summary{}, nil
 	for current, err := range h.source.ListHolds(ctx, h.query) {
 		if err != nil {
 			return nil, fmt.Errorf("source: %w", err)
@@ -117,25 +115,12 @@ func (h *holdCopier) listMissingCells() *position.Set {
 	return cells
 }
 
-// liftCovering removes the carried holds that cover one of keys, and reports whether there were any. The source has changed those
-// keys, so it has released their holds at some moment. The next compare finds the ones that it has added again.
-func (h *holdCopier) liftCovering(ctx context.Context, sortedKeys []string) (hasLifted bool, err error) {
-	var lifted []hold.Hold
-	for existing, err := range h.destination.Client.ListHolds(ctx, h.query) {
-		if err != nil {
-			return false, fmt.Errorf("destination: %w", err)
-		}
-		index, isEqual := slices.BinarySearch(sortedKeys, string(existing.Key))
-		isCovering := isEqual || (existing.IsPrefix && index < len(sortedKeys) && strings.HasPrefix(sortedKeys[index], string(existing.Key)))
-		if isCovering && existing.SourceID == h.sourceID {
-			lifted = append(lifted, existing)
-		}
+// explainRefusal returns refusal, unless a new compare releases a hold. The caller then repeats the refused writes.
+func (h *holdCopier) explainRefusal(ctx context.Context, refusal *writejob.HeldError) error {
+	if hasReleased, err := h.compare(ctx); err != nil || hasReleased {
+		return err
 	}
-	h.hasCompared = false
-	if err := h.destination.RemoveHolds(ctx, lifted); err != nil {
-		return false, fmt.Errorf("destination: %w", err)
-	}
-	return len(lifted) > 0, nil
+	return refusal
 }
 
 // runPass copies the remaining intervals, again while the source's releases explain a refusal. It leaves the refused ones remaining.
@@ -143,23 +128,19 @@ func (r *copyRun) runPass(ctx context.Context, holds *holdCopier) error {
 	if _, err := holds.compare(ctx); err != nil {
 		return err
 	}
-	// An earlier process may have read these keys before they got their holds.
-	for outdated := r.progress.selectFinished(holds.listMissingCells(), r.options.Segment.Interval()); ; {
+	// These keys may have been read before they got their holds.
+	listOutdated := func() []position.Interval {
+		return r.progress.selectFinished(holds.listMissingCells(), r.options.Segment.Interval())
+	}
+	for outdated := listOutdated(); ; {
 		if err := r.copyRemaining(ctx); err != nil {
 			return err
 		}
 		if refusal := r.reconciler.Writer.Held.Take(); refusal != nil {
-			// The holds that the source has added since are left to a later pass.
-			missing := holds.missing
-			hasReleased, err := holds.compare(ctx)
-			if err != nil || !hasReleased {
-				return cmp.Or(err, error(refusal))
+			if err := holds.explainRefusal(ctx, refusal); err != nil {
+				return err
 			}
-			holds.missing = slices.DeleteFunc(holds.missing, func(h hold.Hold) bool {
-				_, wasMissing := slices.BinarySearchFunc(missing, h, hold.Compare)
-				return !wasMissing
-			})
-			holds.hasCompared = false
+			outdated = listOutdated()
 			continue
 		}
 		if len(outdated) == 0 || r.follower != nil {

@@ -36,14 +36,17 @@ func NeedsAdmin(request *pb.WriteRequest) bool {
 	return request.LockGeneration == 0 || slices.ContainsFunc(holds, func(h Hold) bool { return h.SourceID == 0 })
 }
 
-// Add returns t with holds, which are sorted and distinct. A hold that t has keeps its SourceID, unless the added one has none.
+// Add returns t with holds, which are sorted and distinct. A hold that t has keeps its Generation, and its SourceID unless the added one has none.
 // It returns a non-retryable error if a key or a prefix would exceed MaxCaseCount.
 func (t *Table) Add(holds []Hold) (*Table, error) {
 	next := t.merge(holds, func(stored *Hold, added Hold) *Hold {
-		if stored != nil && added.SourceID != 0 {
-			return stored
+		if stored == nil {
+			return &added
 		}
-		return &added
+		if added.SourceID == 0 {
+			stored.SourceID = 0
+		}
+		return stored
 	})
 	for _, h := range holds {
 		if next.countCases(h.Key) > MaxCaseCount {
@@ -63,7 +66,7 @@ func (t *Table) Remove(holds []Hold) *Table {
 	})
 }
 
-// resolveFunc returns the hold that results from change, or nil. stored is the equal hold of the table, or nil.
+// resolveFunc returns the hold that results from change, or nil. stored is a copy of the equal hold of the table, or nil.
 type resolveFunc func(stored *Hold, change Hold) *Hold
 
 // merge rewrites only the chunks in which changes have an effect, and shares the others with t.

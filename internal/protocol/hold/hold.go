@@ -32,6 +32,8 @@ type Hold struct {
 	Case     string
 	// SourceID is 0, or the ComputeSourceID of the cluster from which a copy has carried the hold.
 	SourceID uint64
+	// Generation changes when the hold is removed and added again. A partition assigns it, and a carried hold has that of its source.
+	Generation uint32
 }
 
 // New returns a valid hold on key or on prefix, or a non-retryable error.
@@ -97,7 +99,7 @@ func (h Hold) GetKeyOrPrefix() (key, prefix []byte) {
 // String formats h for messages.
 func (h Hold) String() string { return fmt.Sprintf("%s %q of case %q", h.GetKindName(), h.Key, h.Case) }
 
-// Compare orders holds by the position of Key, then prefixes before keys, then by case. It ignores SourceID.
+// Compare orders holds by the position of Key, then prefixes before keys, then by case. It ignores SourceID and Generation.
 func Compare(a, b Hold) int {
 	if hashA, hashB := position.HashKey(a.Key), position.HashKey(b.Key); hashA != hashB {
 		return cmp.Compare(hashA, hashB)
@@ -111,14 +113,16 @@ func Sort(holds []Hold) []Hold {
 	return slices.CompactFunc(holds, func(a, b Hold) bool { return Compare(a, b) == 0 })
 }
 
-// An encoded hold is a byte of flags, the sizes of the key and the case in 2 bytes each, the key, the case, and
-// with sourceFlag the 8 bytes of SourceID. Integers are little-endian.
+// An encoded hold is a byte of flags, the sizes of the key and the case in 2 bytes each, the key, the case,
+// with generationFlag the 4 bytes of Generation, and with sourceFlag the 8 bytes of SourceID. Integers are little-endian.
 const (
 	prefixFlag = 1 << iota
 	sourceFlag
+	generationFlag
 
-	headerSize   = 5
-	sourceIDSize = 8
+	headerSize     = 5
+	sourceIDSize   = 8
+	generationSize = 4
 )
 
 func (h Hold) getFlags() (flags byte) {
@@ -128,15 +132,26 @@ func (h Hold) getFlags() (flags byte) {
 	if h.SourceID != 0 {
 		flags |= sourceFlag
 	}
+	if h.Generation != 0 {
+		flags |= generationFlag
+	}
 	return flags
+}
+
+// getTrailerSize returns the bytes that follow the case.
+func getTrailerSize(flags byte) (size int) {
+	if flags&generationFlag != 0 {
+		size += generationSize
+	}
+	if flags&sourceFlag != 0 {
+		size += sourceIDSize
+	}
+	return size
 }
 
 // GetEncodedSize returns the bytes that Append adds for h.
 func (h Hold) GetEncodedSize() int {
-	if h.SourceID != 0 {
-		return headerSize + len(h.Key) + len(h.Case) + sourceIDSize
-	}
-	return headerSize + len(h.Key) + len(h.Case)
+	return headerSize + len(h.Key) + len(h.Case) + getTrailerSize(h.getFlags())
 }
 
 // Append appends the encoding of valid holds to dst.
@@ -144,6 +159,9 @@ func Append(dst []byte, holds ...Hold) []byte {
 	for _, h := range holds {
 		dst = binary.LittleEndian.AppendUint16(append(dst, h.getFlags()), uint16(len(h.Key)))
 		dst = append(append(binary.LittleEndian.AppendUint16(dst, uint16(len(h.Case))), h.Key...), h.Case...)
+		if h.Generation != 0 {
+			dst = binary.LittleEndian.AppendUint32(dst, h.Generation)
+		}
 		if h.SourceID != 0 {
 			dst = binary.LittleEndian.AppendUint64(dst, h.SourceID)
 		}
@@ -164,12 +182,7 @@ func (e encodedHold) getKey() []byte { return slices.Clip(e[headerSize:e.getKeyE
 
 func (e encodedHold) getCase() []byte { return e[e.getKeyEnd():e.getCaseEnd()] }
 
-func (e encodedHold) getSize() int {
-	if e[0]&sourceFlag != 0 {
-		return e.getCaseEnd() + sourceIDSize
-	}
-	return e.getCaseEnd()
-}
+func (e encodedHold) getSize() int { return e.getCaseEnd() + getTrailerSize(e[0]) }
 
 // decode shares the memory of previousCase if the hold has that case.
 func (e encodedHold) decode(previousCase string) Hold {
@@ -177,8 +190,11 @@ func (e encodedHold) decode(previousCase string) Hold {
 	if string(e.getCase()) != previousCase {
 		h.Case = string(e.getCase())
 	}
+	if e[0]&generationFlag != 0 {
+		h.Generation = binary.LittleEndian.Uint32(e[e.getCaseEnd():])
+	}
 	if e[0]&sourceFlag != 0 {
-		h.SourceID = binary.LittleEndian.Uint64(e[e.getCaseEnd():])
+		h.SourceID = binary.LittleEndian.Uint64(e[e.getSize()-sourceIDSize:])
 	}
 	return h
 }

@@ -81,6 +81,11 @@ func (s *State) applyHoldChange(change *pb.HoldChange) (rejection *pb.Error) {
 	case change.IsRemoval:
 		next, holds = next.Remove(holds), nil
 	default:
+		for i := range holds {
+			if holds[i].SourceID == 0 {
+				holds[i].Generation = uint32(s.applied.NextVersion)
+			}
+		}
 		next, err = next.Add(holds)
 	}
 	if err != nil {
