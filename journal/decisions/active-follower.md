@@ -45,3 +45,17 @@ On virtual time, with syncs of 0.3 ms, a silent follower or one with syncs of 10
 | Killed: now | 8.0; 9.0; 7.5 | 8.0; 7.6; 6.8 | 12; 13; 9 |
 
 The noise hides the cost. While the node is down, the third node is active for two leaders, and may sync twice a cycle.
+
+## Measurements: on 20 nodes
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`night` with `--partial-passes --duration 20s --warm-up-duration 3s --write-only-duration 3s --settle-timeout 8s --directory /dev/shm`, at `8950b98`, alternating on a guest with 32 vCPUs.
+The ratio of the medians is 0.92, against a target of 0.8.
+
+| Nodes | Thousand records per server CPU-second | Worst node's write p99, ms | Packets a write |
+| --- | --- | --- | --- |
+| 3 | 181; 207; 181 | 7.8; 6.8; 7.4 | 3.8; 3.8; 3.7 |
+| `--nodes 20 --keys 1480000` | 167; 155†; 202 | **10.8**; 11.2†; 8.8 | 4.6; 4.8; 4.4 |
+
+**Missed target:** one of the two quiet runs on 20 nodes exceeds 10 ms.

@@ -66,3 +66,34 @@ A prototype that stopped at the last field took 0.4 µs for early fields, but it
 ## Cost of the library
 
 The executable grew from 72 to 81 MB with only `arrow`, `array`, `ipc` and `memory`. An idle node maps 2.5 MiB more of it and has 0.3 MiB more heap, so the memory limit now sets aside 44 MiB for it instead of 40.
+
+## Measurements: Python client
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`test/peers/compare-python.sh DIRECTORY 1500000` reads photo records in one process, with four AMD EPYC vCPUs, on loopback. These are ranges of three alternating runs.
+
+| Reader | Thousand records/s | Server µs a record, with idle CPU |
+| --- | --- | --- |
+| `scan --workers 8` (Go) | 832–1,083 | 0.48–0.57 |
+| `scan_batches` | **1,303–1,572** | 0.39–0.46 |
+| With three `fields` | 1,286–1,446 | 0.33–0.37 |
+| Converted to tuples | 282–372 | 0.55–0.65 |
+| `Client` | 85–99 | 4.3–4.7 |
+| Through a local gateway | 72–98 | 1.1–1.6 |
+| Valkey 9.1, redis-py | 182–416 | 1.7–3.3 |
+| PostgreSQL 18, psycopg | 171–538 | 1.8–2.9 |
+
+In `night` at `38c0dd9e`, jobs with local gateways took 1.04†; 0.85†; 1.16 times the Go client's server CPU for a record, against a target of at most 1.3.
+**Missed target:** their worst node's write p99 was 39.7†; **11.7**; 8.6 ms, and the Go client's 15.2†; 10.0†; 7.9. [The journal](local-gateway.md#measurements) has the command.
+
+`python/benchmarks/measure.py ENDPOINTS COUNT` against `telwick dev` as of `f688400`, with 200-byte values and Python 3.11, on 32 cores at a load average of 50 to 85 from other work.
+Thousands of records/s, as the median of 3 runs. One thread made 550 to 650 gets a second, and 110 to 360 puts.
+
+| Records | Batches | Scan | Scan without compression | Scan in 4 processes |
+| --- | --- | --- | --- | --- |
+| 1,000 | 66 | 14 | 15 | 22 |
+| 500,000 | 47 | 170 | 208 | 405 |
+
+Under the same conditions, `import --key-field` of a million JSON rows (183 MB) takes 7.1 s, 8.9 s from gzip and 8.0 s from zstd, in under 120 MiB.
+These are medians of 3 alternating runs of 5.7 to 13.3 s.

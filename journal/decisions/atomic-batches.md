@@ -67,3 +67,18 @@ On an idle 32-core EPYC guest, its adds were as fast as merged puts of distinct 
 | Thousand puts/s of 64 callers | 19.9; 22.9; 23.0 | 24.0; 21.7; 23.8 |
 | Server µs for a write at 1,500/s | 279; 274; 258 | 285; 290; 259 |
 | Allocations for it | 82.6; 81.3; 81.9 | 81.2; 80.9; 81.3 |
+
+## Measurements: atomic batches
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+These are ranges over three runs of `-bench AtomicBatches -benchtime 500ms` and `-bench ConditionalBackfill -benchtime 1x` in `test/benchmarks`, with a development build and 3 nodes on a 32-core AMD EPYC guest.
+
+| | Go | gRPC | HTTP |
+| --- | --- | --- | --- |
+| Median latency of 4 keys, relative to one put | 1.11–1.13 | 1.10–1.14 | 1.16–1.21 |
+| Thousand adds/s to one counter, 64 callers | 24.1–26.3 | **13.7**–16.5 | **14.5**–16.4 |
+
+**Missed target:** through gateways, two of three runs stayed below 15,000 adds/s.
+
+Conditional backfills of 200,000 cached records ran at 8,800–35,000 records/s. Beside them, 1,500 puts/s had a p99 of 6.5–8.8 ms, against 6.3–6.8 without.

@@ -97,3 +97,20 @@ The check covers the order of each writer's writes, and not that between two wri
 
 `scripts/large-run` was rehearsed with 600 servers on one machine of 32 cores, at 3,000 writes/s, with a killed zone, a suspended zone and a replaced node. It had no violation and no failed write.
 The machine was saturated: the write p99 was 2.4 s, 3 of 5 cuts timed out, and leases ended 258 times, of which the suspended zone explains 200.
+
+## Measured commits
+
+The sections "Measurements: ..." of other entries were the manual's page on performance until release 0.4.0, and "the current code" there is that of the time.
+None of their runs had a violation. Unless a section says otherwise, figures are of commit `64c694e`, with records of about 1 KB, on AMD EPYC guests whose 8 vCPUs and one virtual disk
+serve all nodes and clients. Semicolons separate runs, in the same order throughout a row. *Stolen* is the share of CPU time that the hypervisor took,
+and † marks a run whose host was not [quiet](../../docs/benchmark.md#checks). The first release is `598f809`, and the second `195fd36`.
+
+A figure that is compared with release 0.3.0, or is of the first paragraph of [Dense](dense-night.md#measurements-dense), of cuts, `cluster recover` or catching up, is of a commit after that release.
+**The others are not of the current code:** they precede the fixes that followed commit `931850b`.
+
+| Commits | Code |
+| --- | --- |
+| `64c694e`, `2744420`, `5c8f01c`, `f1d13fd`, `f688400` | Between the two releases. They are in the history |
+| Every other commit before 0.3.0 but the releases, and "a development build", whose commit was not recorded | Steps from `195fd36` to `931850b`, which combines them. They are not in the history, so use `931850b` to repeat a run |
+
+The journal names such steps too.

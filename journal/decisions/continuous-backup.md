@@ -55,7 +55,7 @@ The main guess was that a round's burst of pages slows a few writes, after which
 So one attempt spread a round over 1 s. It started with 2 readers instead of 8, and each waited after a page until the share of the hash space read so far was due.
 A slower round never waited, nor did the first one or one after a failure. It would have added 1 s of lag.
 
-The two builds alternated three times on an idle guest, by the method of [performance.md](../../docs/performance.md#continuous-backup):
+The two builds alternated three times on an idle guest, by the method of [the section below](#measurements-continuous-backup):
 
 | Partitions | Round | Alone, µs | Followed, µs | Added (range of the pairs) | p99 followed, ms | Syncs a write, followed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -86,3 +86,61 @@ failed for each of four bugs planted in the code: a complete section ignored bel
 - Dropping the first rounds of a running backup. It needs a record that names a merged export as the new base from some round on.
 - `--at` for the other segments while one has stopped for good. Only the latest state is readable beyond its end.
 - Restoring around a damaged round.
+
+## Measurements: continuous backup
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+Three nodes on loopback and tmpfs, with photo records of 1,164 B. A tenth of the writes delete.
+
+```sh
+go test ./test/jobs -run '^$' -bench ContinuousBackup -benchtime 1x -records 100000 -rounds 1 -follow-duration 10s -backup-partitions 48
+go test ./test/jobs -run '^$' -bench RestoreAfterADay -benchtime 1x -records 500000
+```
+
+**Following** 500 uniform writes/s a node over 100,000 records, at commit `89cd888`. A run measures 10 s without the job and then 10 s with it. Five ran at a time, each on
+6 of the 32 vCPUs of an otherwise idle guest, with at most 0.02% stolen. Ranges are those of the runs.
+
+| Partitions | 12 | 48 | 256 |
+| --- | --- | --- | --- |
+| Runs | 3 | 9 | 3 |
+| Server CPU for a write, alone, µs | 301 (285 to 314) | 348 (324 to 398) | 411 (389 to 423) |
+| Added by following | 6% (1 to 12%) | 2% (−14 to 13%) | 14% (5 to 28%) |
+| The same, against twice as many periods alone | 11% | 6% | 19% |
+| Write p99 alone, ms | 5.9 to 6.3 | 6.1 to 7.1 | 6.8 to 7.0 |
+| Write p99 while followed, ms | 6.2 to 6.5 | 6.4 to 7.0 | 7.0 to 7.6 |
+| Stored bytes a write | 288 to 289 | 280 to 282 | 280 to 283 |
+
+The additional periods alone are from the runs in between, with the same server code, and were 8 to 9% cheaper. The aims of a p99 of 10 ms and of 0.5 KB for a write of 1 KB are met in every run.
+That of 10% more CPU is met on average with 48 partitions, is within the noise with 12, and is missed with 256. On a host that is busy with other work, the p99 can exceed 10 ms.
+
+**Catching up**, at commit `a7015d9`, on 4 vCPUs of a busy host. One partition has 3 million records, loaded with values of 200 B, and takes 2,500 uniform writes/s. The base lacks a minute of those.
+The latest state is current after 8.1; 5.8; 5.8 s. A write then stores 295; 296; 295 B, and the lag stays within 6.2 s.
+
+```sh
+go test ./test/benchmarks -run '^$' -bench ContinuousBackupAtScale -benchtime 1x -follow-keys 3000000 -follow-partitions 1 -follow-loaded-value-size 200 -follow-write-rate 2500 -follow-duration 20s
+```
+
+**At 60 million keys**, with whole photo records and 5,000 uniform writes/s, the base lacks the 3 million writes of 10 minutes. `1ed9544e` ran once, on a guest with 32 AMD EPYC vCPUs and 18% stolen†.
+The latest state is current after 55 s. A write then stores 298 B, against a target of 320, and the lag stays within 5.9 s. The servers use 4.2 cores, the writes included.
+`diff` finds the last state equal to the cluster. The run takes 9 minutes and about 93 GiB of tmpfs.
+
+```sh
+TMPDIR=/dev/shm go test ./test/benchmarks -run '^$' -bench ContinuousBackupAtScale -benchtime 1x -timeout 15m -node-processors 8 -follow-keys 60000000 -follow-partitions 16 -follow-base-age 10m -follow-write-rate 5000 -follow-duration 60s
+```
+
+**Restoring** into an empty cluster, after rounds of 250 uniform writes over a base of 500,000 records and 149 MB. A day has 17,280 rounds. Each cell has the range of three runs of a development build.
+The nodes shared their CPUs with other work, at a load of 80 to 900 on 32 cores, so the times are less reliable than the bytes, the memory and the open files.
+
+| Rounds | 1,728 | 8,640 | 17,280 |
+| --- | --- | --- | --- |
+| Stored with the base, MB | 277 | 790 | 1,431 |
+| A key that every round changes, s | 0.17 | 0.17 to 0.23 | 0.36 to 0.40 |
+| The key with the oldest value, s | 0.13 to 0.19 | 0.32 to 0.62 | 0.76 to 0.82 |
+| Everything, s | 5.9 to 7.0 | 8.6 to 9.5 | 22 to 28 |
+| Its time for a byte, over that of the base alone just before | 1.35 to 1.51 | 0.79 to 1.25 | 1.22 to 1.45 |
+| Its peak RSS, MiB | 274 to 308 | 292 to 297 | 302 to 314 |
+| Its peak of open files | 439 | 458 | 461 |
+
+The rounds are a thirtieth of those of three nodes at the rate above; larger ones, and a bucket, have not been measured. The time for one key grows with the indexes, which take 2 bytes a write.
+Under node failures, splits, moves and killed jobs, the greatest lag of 20 restored states was 4.9 to 5.1 s in four runs of `TestContinuousBackupRestoresAnyTimeUnderFaults`.

@@ -3,7 +3,7 @@
 ## Problem
 
 The control plane had been measured with 20,000 partitions, before fences, exclusions and health reports existed, and never through the restart of a zone.
-`test/benchmarks/controlplane` now restarts one zone and reboots another under a write load. `docs/performance.md` has the figures.
+`test/benchmarks/controlplane` now restarts one zone and reboots another under a write load. [The measurements](#measurements-control-plane) are below.
 
 With 200 nodes and 10,000 partitions, the unchanged code had three serving replicas 5 s after the start. Each cost below grows with the nodes or the partitions.
 
@@ -135,3 +135,49 @@ Counting reports as contacts would need no poll at all. It was not built: a repo
 Nodes answer at different times, so both ends of a leadership transfer can answer as followers. The status now asks the voters of such a partition again, and 20 of 20 repairs listed none.
 
 With a `dead-after` of 10 s, the first nodes of the zone were repaired at once, because the others did not yet count as down. Nodes that have been silent for half of that timeout now count toward a mass failure.
+
+## Measurements: control plane
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+The targets are at most 25% of a core for the controller's process, 5% for an idle node, and 2 s until every node has a routing change.
+
+```sh
+TMPDIR=/dev/shm go test ./test/benchmarks/controlplane -bench . -timeout 0 -nodes 1000 -partitions 50000 -gc-percent 50 -add-nodes 100 -max-move-time 90s
+```
+
+All processes ran on one guest, without TLS or data. 1,000 nodes ran `8aad4ec` once, on 30 CPUs beside some other work. They take about 80 GB, and 13 cores when idle.
+400 nodes ran `5a866ab`, without `-gc-percent` and each in its own scheduler group.
+
+| Nodes; partitions | 400; 20,000 | 1,000; 50,000 |
+| --- | --- | --- |
+| Idle controller, % of a core | 5.7; 5.5 | 7.4 |
+| Idle node, median (maximum), % of a core | 1.4 (2.1); 1.3 (2.1) | 1.3 (1.9) |
+| A routing change reaches every node, median (maximum), s | 0.2 (0.3); 0.2 (0.3) | 0.3 (0.9) |
+| A new client's first read, median, ms | 78; 238 | 187 |
+| Controller in the first 90 s of adding 10% more nodes, mean (worst 5 s), % | 11 (18) | 17 (19) |
+| The same while repairing a lost zone | 15 (21) | **29 (53)** |
+
+For a restart, one zone of three is killed, and all its processes start at once after 15 s. A reboot takes the controller's zone, and also removes the boot markers. A client writes 100 new keys a second,
+and reads them all back. Times count from the start of the processes. One run each:
+
+| | Restart, 400 | Reboot, 400 | Restart, 1,000 | Reboot, 1,000 |
+| --- | --- | --- | --- | --- |
+| Every partition has three serving replicas, s | 11 | 21 | 58 | 43 |
+| Cores until then: used by the servers; idle; stolen | | | 24; 2.8; 0.8 | 26; 0.4; 0.2 |
+| CPU of a restarted node until its zone is ready, median (maximum), s | | | 1.2 (7.0) | 1.1 (5.5) |
+| Leaders are even again, s | 90 | 98 | 196 | 196 |
+| Controller, mean (worst 5 s), % of a core | 15 (20) | 17 (**35**) | 18 (**41**) | 20 (**47**) |
+| Keys read back, of those written | All 10,660 | All 10,630 | All 21,457 | All 21,451 |
+| Put, p99 (maximum), s | 0.7 (3.1) | 1.5 (12.4) | 5.0 (23.6) | 5.8 (23.5) |
+
+No put failed. A zone's start saturates the machine, and leaves each of 1,000 nodes under 3% of a core, so these times are mostly waits for a CPU. On 20 CPUs, a restart took 62 s and the slowest put 31 s.
+
+**Missed:** among 1,000 nodes, the controller exceeds 25% for 30 to 45 s of a restart, and on average while it repairs a zone. That repair finished only 673 of 50,010 moves in its first 90 s.
+[The journal](control-plane-scale.md) has the profiles and further runs.
+
+With `-partitions 6000 -add-nodes 0 -zone-downtime 0`, one run of `eb21240f` on 32 cores had an idle controller of 6.7%, against a target of 8%. A lost zone was repaired **121 s** after its repair began, against 120 s. That precedes a change of the moves' pacing.
+
+In `BenchmarkClientFleet`, 2,000 clients with TLS cost **16%** more CPU than one, against a target of 15%, and the p99 after a node's restart was 5.8 ms. [A busy machine](client-fleet.md) gave up to 38% and 954 ms.
+
+**Missed:** in `BenchmarkControllerOutage -outage-nodes 400`, 5 of 182 puts exceeded their 5 s after two zones resumed, on 32 busy cores. With 51 nodes on 4 cores, none did.

@@ -95,3 +95,22 @@ Peak resident MiB at 100,000, 1,000,000 and 10,000,000 records, one run each, af
 The first two changes alone left `copy` at 168, 265 and 312, which is also about what a long link needs. The
 extra collections raised the CPU of an import by about half, and did not lower its rate. Holds stay in
 memory: an audit of a million took 7 s and 358 MiB.
+
+## Measurements: import and audit
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+500,000 records of about 150 bytes against `telwick dev` with 8 partitions, with the job on 2 of 32 cores at a load average of 55 to 77 from other work.
+CPU seconds of the job, as the median of 3 to 7 runs that alternate with the last release.
+
+| Job | `195fd36` | `9b9d49d` |
+| --- | --- | --- |
+| `import` of an export into an empty cluster; CPU of the nodes | 0.30; 1.94 | 0.33; 2.00 |
+| `import --delete` of that export, with nothing to change; CPU of the nodes | | 0.78; 0.73 |
+| Checking and reading CSV with a key and a value, of which `--prefix` selects none | 1.79 | 1.75 |
+| The same for a directory of JSON with `.crc` files, with `--key-field` | 1.34 | 1.29 |
+| `audit` of 500,000 key holds, without a baseline | 3.17 | 2.04 |
+| The same against a baseline, with values | 4.56 | 2.81 |
+| `import` or `audit` of 3 rows | 0.04; 0.03 | 0.04; 0.03 |
+
+An audit of 4,000,000 holds peaks at 935 MiB. A larger file is refused after 4 s and 350 MiB.

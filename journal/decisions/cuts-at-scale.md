@@ -78,3 +78,43 @@ These are medians of thread CPU time, for 250 replicas and 83 leaders on a node,
 What remains is Raft's work for one entry in each log, which must precede the waiting writes.
 In `BenchmarkCut`, the controller, 24 relays and 600 mock nodes together took 38 ms of one core from the first pause to the last resumption, and 41 ms before. That is about 30 µs a call, so the controller's 48 calls cost about 1.5 ms.
 The whole cut took 295 ms there, and 483 ms before, when it could wait for a second commit. The controller spends about 130 ms of that on sorting 250,000 intervals, none of it in the pause.
+
+## Measurements: cuts
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+The target is a write p99 within 10 ms beside a [cut](../../docs/cuts.md) every 5 s. A node's pause should stay below 10 ms at any cluster size.
+
+```sh
+telwick bench nightly --profile night --cut-interval 5s
+TMPDIR=/dev/shm go test ./test/benchmarks/controlplane -bench . -timeout 0 -nodes 600 -partitions 30000 -gc-percent 50 -add-nodes 0 -zone-downtime 0 -lose-zone=false -suspend-node
+```
+
+`night` ran three times each, alternately, on a quiet AMD EPYC with 32 cores. Each run with cuts made 8, and none failed.
+
+| | 0.3.0, without cuts | `5238e136`, with a cut every 5 s |
+| --- | --- | --- |
+| Worst node's write p99, ms | 7.84; 7.33; 7.10 | 7.26; 7.14; 7.14 |
+| Records per server CPU-second | 184,000; 208,000; 215,000 | 206,000; 211,000; 210,000 |
+| Longest pause of a cut, median (maximum), ms | | 0.61 (1.67); 0.67 (2.10); 0.76 (1.54) |
+| Time to make a cut, median, ms | | 70; 52; 70 |
+
+The second command made 10 cuts in each of two runs with `-nodes 400 -partitions 20000 -idle 10s` and without `-suspend-node`, on a guest with 32 AMD EPYC vCPUs.
+
+| 400 nodes | `a4e2a38d`, 1.6% stolen | `db5684eb`, 37% stolen† |
+| --- | --- | --- |
+| Longest pause of a cut, median (maximum), ms | **79 (195)** | **440 (934)** |
+| Time to make a cut, median (maximum), s | 0.39 (0.50) | 2.6 (**116**) |
+| CPU beside cuts, controller; median node, % of a core | 7.9; 1.6 | 14.5; 2.6 |
+
+**Missed:** the pause is far above 10 ms. It includes waits for the shared CPUs, and has not been measured on separate machines. Both runs precede the [bound on the wait for a pause](cuts-at-scale.md), whose absence explains the 116 s.
+
+On a loaded machine, a node with 250 replicas used 0.9 ms of CPU in a pause. On virtual time, with 18 nodes and round trips of 0.7 ms
+(`go test -v ./internal/server -run 'LongPauses|SlowNodes|CutsNeed|UnresponsiveNodeDelays|CutsResume'`):
+
+| Fault | First cut, s | Later cuts, s |
+| --- | --- | --- |
+| A node is cut off, beside leadership transfers | 1.6 | 1.3, and then 0.1 |
+| A node that leads nothing never answers, beside transfers | 1.5 | 0.1 |
+| A leader's node takes 300 ms for each step, and another 20 ms. Most nodes pause for 1.6 ms | 1.3 | 1.0 |
+| Every node takes up to 300 ms for each step | 1.6 | 1.4, and up to 7.8 after the burst of pauses |

@@ -83,7 +83,7 @@ and names those in its answer to the leases, so the controller deletes the other
 - The reply to a pause is empty. Coverage is checked before the pause, since it only saves a useless attempt.
 - The first version sent one message for each interval, sorted all replicas in the preparation too, and polled for pins from 25 ms on. With 200 processes and 10,000 partitions, a cut every 5 s took the controller from 7% to 20% of a core.
   That machine had a load average of 150 on 32 cores, so its median pause of 107 ms says nothing about the protocol.
-  Packed intervals, fewer lists and a wait on the nodes replaced that. [Performance](../../docs/performance.md#cuts) has the present figures.
+  Packed intervals, fewer lists and a wait on the nodes replaced that. [A later entry](cuts-at-scale.md#measurements-cuts) has newer figures.
 
 ## Finding pins
 

@@ -1,7 +1,7 @@
 # The night on a fifth of the machines
 
 The goal was 120,000 records per server CPU-second in `dense`, with the worst node's write p99 within 10 ms. The latency is met and the CPU is not:
-[performance.md](../../docs/performance.md#dense) has the figures. This entry covers the whole node. The store's part is in [encoded-rows.md](encoded-rows.md) and
+[the section below](#measurements-dense) has the figures. This entry covers the whole node. The store's part is in [encoded-rows.md](encoded-rows.md) and
 [rewrite-policy.md](rewrite-policy.md), and the partitions' in [partition-size.md](partition-size.md).
 
 ## Two errors of measurement
@@ -78,7 +78,7 @@ A scanner now has at most 4 passes in flight for each writer, because all 40 of 
 
 ## The second hour
 
-The hour was repeated at `89cd888`, with those fixes; [performance.md](../../docs/performance.md#an-hour-on-separate-machines) has its figures. They are one run each on different hosts, so the table does not show what any one fix gains.
+The hour was repeated at `89cd888`, with those fixes; [the section below](#an-hour-on-separate-machines) has its figures. They are one run each on different hosts, so the table does not show what any one fix gains.
 
 | | First, at `4623a9c` | Second |
 | --- | --- | --- |
@@ -116,3 +116,54 @@ On 8 vCPUs with 1 million cached records, one run each. The disk read ahead 8 Mi
 | MongoDB, snappy | 1,000†, of which it completed half | 18,000 | 95% |
 
 † marks a host that was not quiet. No peer was within 10 ms, so none has a highest rate, and the ratio is not established. I did not find why sharded Valkey scanned so slowly.
+
+## Measurements: dense
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+At 5,000 writes/s a node, with a million cached keys and 128 writing clients, `cdcb6e27` gave 164; 161; 148† thousand records per CPU-second. **Missed target:** the worst node's write p99 was 15.4; 9.7; 15.1† ms.
+[The journal](where-the-write-time-goes.md) has the command. The rest of this section precedes release 0.3.0.
+
+`dense` runs a night on a fifth of the machines: 2,500 writes/s and 92,500 scanned records/s on each two-core node. These runs have 3 million keys instead of its 20 million, and 1.3 times as much data as page cache.
+The versions alternated on a quiet guest with 32 vCPUs, where each shared a disk with its other row. Both had the client of `0144539`, and `257cde2` had `--age-share 0.085`.
+
+```sh
+sudo telwick bench nightly --profile dense --keys 3000000 --memory-limit 1152MiB --server-argument=--memory=2GiB \
+    --warm-up-duration 4s --write-only-duration 0s --settle-timeout 40s    # --write-rate 10500 is 3,500 a node
+```
+
+| Servers | Writes/s a node | Thousand records per server CPU-second | Worst node's write p99, ms | KB written for a write on a replica |
+| --- | --- | --- | --- | --- |
+| `0144539` | 2,500 | **91; 86; 96** | 8.3; 9.0; 8.5 | 2.7; 2.7; 2.7 |
+| | 3,500 | 100; 97; 105 | **12.5†; 11.2; 12.7** | 2.4; 2.3; 2.4 |
+| `257cde2` | 2,500 | 86; 90; 83 | 14.7; 10.9; 10.4 | 3.4; 3.4; 3.4 |
+| | 1,500 | 75; 78; 71 | 7.2; 7.0; 7.2 | 4.3; 4.4; 4.4 |
+
+In one run of 5 minutes each on a loaded guest, the store took 1.38 times its loaded size and at most 1.51, against 1.51 and 1.73 for `257cde2`. [Storage](rewrite-policy.md#measurements-storage) has larger stores.
+
+**Missed targets:** 120,000 records per CPU-second, and 5,000 writes/s a node within 10 ms. No peer was within 10 ms at any [rate that was tried](#peers), on a noisier guest.
+
+### An hour on separate machines
+
+Five servers at `89cd888` held 70 million keys, which is 42 million records each and 60 to 86% of their disks. Each had two cores and 4 GiB of a 3-vCPU machine, whose network runs in tunnels, and `--memory 2GiB`.
+After 30 minutes one machine was destroyed, and 76 s later an empty server took its address. This is one run with TLS, on hosts that were not quiet: 21% was stolen from one server, 2 to 6% from the others, and 8% from the writer.
+
+```sh
+telwick bench nightly --profile dense --keys 70000000 --write-rate 12500 --duration 1h --settle-timeout 20s --write-only-duration 0 \
+    --external-faults --final-scan --endpoints db1:7400 --certs-dir certs --writers client1:7600 --scanners client2:7600
+```
+
+| Measure | Result |
+| --- | --- |
+| Records scanned and checked against the history; violations | 1,633 million, or 98% of the paced rate; 0 |
+| Writes; those that failed or have an unknown outcome | 45 million; 0 |
+| Repair of 37 replicas, from the replacement's start; from the loss | 9.7; 10.9 minutes |
+| A node's recent writes, in GB: at the start; the most; at the end | 3.8 to 5.1; 6.4; 4.7 to 5.7 |
+| Write p50; p99 at the writer, with the loss, ms | **17; 440** |
+| Write p99 at the leaders, by histogram bucket, ms | **20 to 50**, and **50 to 100** on the server with 21% stolen |
+| `bareprobe` at that rate, three times just after the hour: p50, ms | 8.2; 9.9; 9.0 |
+| Its p99, ms | 37; 41; 27 |
+| Cores a node; peak RSS, MiB | 0.95 to 1.14; 1,772 |
+
+**Missed targets:** write p99 is far above 10 ms, which `bareprobe` also exceeded. The final read and its linearizability check were stopped at 44% of the keys, and gave no result:
+the writer's 4 vCPUs and 16 GiB are too little for them. [The journal](#the-second-hour) has the details.

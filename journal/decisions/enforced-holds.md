@@ -34,7 +34,7 @@ It now is one flat filter of whole keys for each replica. These are the servers'
 | Of tags, in each chunk | 1.17 | 1.34 | 2.34 |
 | Of keys, flat | 1.04 | 1.11 | 1.29 |
 
-Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](../../docs/performance.md#legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05. The profile does not explain that excess.
+Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](#measurements-legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05. The profile does not explain that excess.
 
 ## Jobs
 
@@ -65,3 +65,19 @@ The restore drill imports into the same cluster each time, so the holds of one d
 - Without a replica's state, `salvage` has only the holds in its log, and can replay a write that another hold refused. It reports that. Chunks from the raw tables would include removed holds, which would refuse acknowledged writes.
 - A user with the write role can remove holds that a copy carried, by running a copy from a source without them.
 - A move can take a node past the memory limit for holds, which only refuses new ones.
+
+## Measurements: legal holds
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`-bench WritesBesideHolds` and `-bench HoldLifecycle` in `test/benchmarks` use a million holds and 3 nodes. The table is of `38c0dd9e`, on an AMD EPYC guest with 32 vCPUs, whose host was busy during the first run.
+
+| A write to another key, relative to no holds | 1 caller | 64 callers | Batches |
+| --- | --- | --- | --- |
+| Server CPU, in a tag without holds | 0.84†; 0.96; **1.32** | 1.05†; **1.07**; 0.96 | 0.99†; 1.04; 0.89 |
+| Server CPU, between held keys | 0.96†; 0.98; 0.90 | **1.13†; 1.13; 1.14** | **1.17†; 1.07; 1.20** |
+| Time, in a tag without holds | 0.88†; 0.98; **1.07** | 1.02†; 1.03; 1.00 | 0.99†; 1.03; 1.04 |
+| Time, between held keys | 1.04†; 0.99; 0.93 | 1.03†; 1.04; **1.06** | 0.89†; 0.99; 0.96 |
+
+**Missed target:** the bold ratios exceed 1.05. Between held keys, the CPU of 64 callers and of batches does so in every run.
+With a development build on 4 very busy CPUs, adding the holds took 10 s, at a put p99 of 69 ms.

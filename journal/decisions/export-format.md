@@ -113,3 +113,88 @@ Thousands of records a second, three alternating runs. An export has 345 bytes a
 | `pg_restore` | 195; 227; 264 | | 1.6 |
 
 The import tool spends about 2 µs of the 14 µs that five cores give each record, so its reading is not the limit.
+
+## Measurements: jobs
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`go test ./test/jobs -run '^$' -benchtime 1x -bench NAME`, with one million records on 3 nodes, on loopback and tmpfs, with 1 to 3% stolen.
+The first two tables are of `64c694e`. The rest is of development builds, unless it names a commit.
+
+| `NAME` | Job | Thousand records/s | Comparison of medians |
+| --- | --- | --- | --- |
+| `ExportAgainstScanner` | Export | 7,380; 6,963; 5,759 | 118% of the bare scanner |
+| | After 5% of the keys are overwritten | 4,078; 3,456; 2,904 | 96% of the scanner on such data, and 59% of it on fresh data |
+| | As JSON Lines | 2,743; 2,638; 2,064 | |
+| `CopyOverDelay` | First copy, over a round trip of 80 ms | 261; 227; 267 | 57% of the local rate |
+| | Repeated copy | 484; 479; 442 | 48% of the local rate |
+
+`AgainstPostgreSQL` times whole commands, on the disk, with 1.3% stolen. `test/peers/compare-backup.sh` runs it.
+
+| Job | Telwick, thousand records/s | PostgreSQL | Ratio of medians |
+| --- | --- | --- | --- |
+| Export, against `pg_dump` with LZ4 | 2,485; 2,004; 2,928 | 930; 1,140; 1,249 | 2.2 |
+| After 5% of Telwick's keys are overwritten | 1,950; 1,500; 1,701 | | 1.5 |
+| Restore, against `pg_restore` | 267; 262; 244 | 82; 137; 189 | **1.9**, below the target of 2 |
+
+`SegmentedExport` runs 8 segments with `--max-rate`, under 0.27 uniform writes a key during a pass of 20 s. On 4 AMD EPYC cores of a busy machine, the whole
+export took 20.5, 20.5 and 20.7 s, and stored 1.01, 1.00 and 1.00 times the data. The targets are 1.6 times the pass and 1.35 times the data.
+There, an export of a cut cost three nodes 0.8 to 1.0 times the CPU of an export of release 0.3.0, [idle and under writes](exports-as-cuts.md#server-cpu).
+
+**Against release 0.3.0**, `12ef70d6` alternated with it on a guest with 32 AMD EPYC vCPUs and 0.4 to 2.5% stolen. Each run loaded 1.5 million records into 12 partitions on 3 nodes, on tmpfs,
+and timed whole commands in the order of the rows. CPU is that of all servers, and the target for an export is at most 1.2 times. The driver is not among the benchmarks.
+
+| Seconds | 0.3.0 | `12ef70d6` | Ratio of medians |
+| --- | --- | --- | --- |
+| Export of the idle cluster, median of 5: CPU | 1.47; 1.64; 2.08 | 1.37; 0.91; 0.84 | 0.56 |
+| Its elapsed time | 0.57; 0.50; 0.67 | 0.67; 0.59; 0.57 | 1.04 |
+| 6 s of 2,000 uniform overwrites/s: CPU | 3.45; 2.93; 3.56 | 3.41; 3.44; 2.94 | 0.99 |
+| The same with an export at `--max-rate 300000` | 5.18; 5.27; 5.40 | 4.13; 4.38; 3.96 | 0.78 |
+| The same with 4 unpaced exports in turn | 11.8; 12.5; 12.6 | 8.1; 8.9; 8.0 | 0.65 |
+| Import into an empty cluster, median (maximum) of 3: elapsed time | 3.3 (3.5); 3.3 (3.4); 3.7 (3.7) | 3.1 (3.2); 4.6 (**6.3**); 3.1 (3.1) | 0.93 |
+| Its CPU | 20.3; 21.9; 21.4 | 19.0; 24.2; 18.8 | 0.89 |
+
+`Increment` gives the cost of an increment on a full export, as a share of another full export's. It ran on that machine with `-records 500000 -rounds 7`. A range covers the
+medians of 3 runs. The target for server CPU and for time is 115%.
+
+| Keys written | Deletes among those writes | Stored bytes | Wire bytes | Server CPU | Client CPU | Time |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | | Under 0.1% | Under 0.1% | 8 to 9% | 14 to 15% | 26 to 27% |
+| 1% | 10% | 1.1% | 3.1% | 10 to 13% | 51 to 57% | 52 to 61% |
+| 10% | 10% | 10% | 12% | 62 to 68% | 66 to 69% | 68 to 73% |
+| 30% | 10% | 31% | 30% | 76 to 84% | 81 to 84% | 75 to 78% |
+| 60% | 10% | 100% | 100% | 107 to 110% | 137 to 140% | 110, 110 and **118%** |
+| 100% | None | 100% | 100% | 103 to 107% | 100 to 105% | 101 to 103% |
+| 100% | 10% | 100% | 100% | 105 to 109% | 136 to 144% | 108, 114 and **116%** |
+| 80% | All | 0.4% | Under 0.1% | 44 to 56% | 97 to 100% | 99 to 104% |
+
+The client reads the keys of the base to count those that are gone, so its time misses the target where cores are scarce or the chain is long. With the nodes and the client on 4 cores
+of a busy machine, one run took 128% at 60%. With `-chain-length 7` there, it took 199% at 30%, and 137% at 60%.
+
+`ExportRequests` counts one process's requests to a bucket, at its share of 4 billion records in 4 hours and 300 segments. The totals are calculated.
+
+| Phase | Writes/s | Reads/s | Writes/s of 300 segments; one S3 prefix takes 3,500 |
+| --- | --- | --- | --- |
+| Pass | 4.1, and heartbeats | 2.0 | 1,470 |
+| Pass, with versioning | 3.6, and heartbeats | 2.5 | 1,320 |
+| Waiting | 0.8, all heartbeats | 1.2 | 240 |
+
+`Encryption -rounds 7` alternates whole commands on a plain and an encrypted export of 302 MB. It ran on 8 of 32 AMD EPYC cores at a load average of 120 from other work,
+so its CPU times are more reliable than its elapsed ones. Each figure is the median and the range, in ms. One classic recipient adds 200 bytes and 0.024% to a data file.
+
+| Command | CPU, plain | CPU, encrypted | Elapsed, plain | Elapsed, encrypted |
+| --- | --- | --- | --- | --- |
+| `export` | 1,131 (973 to 1,547) | 1,424 (1,283 to 1,837) | 1,115 (918 to 1,470) | 1,244 (1,089 to 1,778) |
+| `verify` | 1,051 (917 to 1,075) | 1,892 (1,644 to 2,509) | 610 (540 to 669) | 1,382 (1,182 to 1,787) |
+| `import --key` | 77 (54 to 86) | 136 (91 to 144) | 93 (54 to 128) | 146 (111 to 163) |
+
+`EncryptedDay -records 200000`, under that load, restores one key from 17,280 rounds in 0.92, 1.01 and 0.83 s, and from their encrypted copy, which is 2.3% larger, in 0.91, 0.83 and 0.76 s.
+
+`Follow` copies 1,500 writes/s over a round trip of 80 ms, and then cuts over. These are three runs at `6341d2b`, with loaded values of 100 B.
+
+| Measure | Result |
+| --- | --- |
+| Median lag; greatest lag | 0.49 s; 0.58 s |
+| Write pause of the cut-over | 0.95 s |
+| Write p99 without the copy | 6.7; 6.8; 6.8 ms |
+| Write p99 with it | 7.2; 7.9; 7.5 ms |

@@ -156,3 +156,22 @@ Moves were the wrong guess: 1,600 random schedules of a move and two failed node
 | --- | --- | --- |
 | A request went to the replica that had failed it least often. After an outage, followers that had been silent got every attempt until they matched the leader's refusals | A failure raises a node's count to the largest. Plain rotation lost the preference for the leader, and delayed writes after an election by up to 0.3 s | From 11 s after a 6 s outage to under 1.5 s |
 | A leader with a blocked port took up to 3.8 s to learn of it, and then waited 1 s for its peers' reports and up to 0.6 s for the next search | It transfers its leaderships at once | The longest of 120 gaps fell from 5.5 to 4.1 s |
+
+## Measurements: peak writes and failover
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`telwick bench nightly --profile writes --closed-loop-writers 256 --duration 12s --settle-timeout 12s`, alternating with `--server-binary`, on a quiet host with under 1% stolen.
+
+| Servers | Thousand writes/s | Write p99, ms |
+| --- | --- | --- |
+| A few commits before `8035cd8` | 50.3; 54.7; 57.2 | 15.2; 12.8; 12.1 |
+| `195fd36` | 51.1; 55.9; 54.9 | 19.8; 15.0; 15.6 |
+
+`go test ./test/promises -run '^$' -bench Failover -benchtime 1x` fails one of 3 nodes under 4,096 writers, at about 100,000 puts/s. Three runs of a development build on 32 quiet AMD EPYC cores; no put failed.
+
+| Failure of the leader | Longest gap in a partition's writes, s |
+| --- | --- |
+| Killed | 0.05; 0.03; 0.04 |
+| Silent loss | 0.38; 0.31; 0.34 |
+| Restart by SIGTERM | 0.03; 0.02; 0.04 |

@@ -83,10 +83,23 @@ I expected split votes, since two active followers are ahead of two standbys and
 
 ## The cost
 
-On five one-core nodes in `night`, the median write takes [1.45 times the CPU](../../docs/performance.md#with-five-replicas) of three replicas, and a CPU-second scans 0.68 times the records. In the two quiet pairs, write p99 beside scans rose by 0.5 and 0.9 ms, and stayed within 10 ms.
+On five one-core nodes in `night`, the median write takes [1.45 times the CPU](#measurements-with-five-replicas) of three replicas, and a CPU-second scans 0.68 times the records. In the two quiet pairs, write p99 beside scans rose by 0.5 and 0.9 ms, and stayed within 10 ms.
 The first pair, marked †, had 2.7 and 9.3% stolen, and missed that target with both settings.
 
 | Replicas | Syncs a write | Packets a write |
 | --- | --- | --- |
 | 3 | 0.50†; 0.50; 0.60 | 2.9†; 2.8; 2.8 |
 | 5 | 1.12†; 1.13; 0.91 | 4.3†; 4.4; 4.1 |
+
+## Measurements: with five replicas
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`night` with `--nodes 5 --keys 370000 --partial-passes --duration 15s --write-only-duration 10s --settle-timeout 4s --warm-up-duration 3s`, at `38c0dd9e`, alternating on a guest with 32 vCPUs.
+
+| `--replicas` | µs a write | Thousand records per server CPU-second | Worst node's write p99 without scans, ms | With scans, ms |
+| --- | --- | --- | --- | --- |
+| 3 | 405†; 412; 411 | 211†; 260; 298 | 7.0†; 7.0; 6.9 | 14.5†; 9.0; 8.3 |
+| 5 | 662†; 594; 499 | 133†; 201; 176 | 9.9†; 7.1; 7.3 | 22.3†; 9.4; 9.2 |
+
+**Missed target:** the first pair, whose host was not quiet, exceeds 10 ms.

@@ -91,3 +91,15 @@ Three nodes with 1,500 writes/s, a scan and a log of the backlog showed neither:
 
 With a restart late in an epoch, the first release throttled writes for 0.3 s, 80 s later, at 38 sublevels. The new build passed 37 sublevels with none (one run each).
 The run on 120 machines was not repeated, so this is a cause with the same symptoms, and no proof that it was the only one.
+
+## Measurements: idle replicas
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`go test ./test/benchmarks -bench IdleReplicas -benchtime 1x -idle-duration 20s`, with `-replicas`, on a development build. Each cluster of three nodes had 4 of 32 otherwise idle AMD EPYC cores, and all ran at once.
+No cluster held an election while it was idle or read.
+
+| Replicas a node | A node's idle CPU, % of a core | Slowest of a series of gets, ms | Scan of 3 keys a partition, s | A write to every partition after a node is killed, s |
+| --- | --- | --- | --- | --- |
+| 3 | 0.8 | 5.3 | 0.004 | 0.008 |
+| 3,000 | 1.8; 1.9; 1.9 | 7.5; 7.8; 8.5 | 2.1; 2.2; 2.1 | 0.25; 0.30; 0.27 |

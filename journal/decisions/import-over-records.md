@@ -5,7 +5,7 @@
 One record or deletion marker in its interval sent a whole [run](bulk-load.md) through the memtable. So 3,300 keys among a million made 96% of the runs
 rows, and cut the import to 0.28 of its rate into an empty cluster. Runs also bypassed the [write policy](write-policy.md), and other writes waited for up to 3 s.
 
-Measurements are from `BenchmarkImportOverRecords` in the setup of [the current figures](../../docs/performance.md#import-over-existing-records), unless a row says otherwise.
+Measurements are from `BenchmarkImportOverRecords` in the setup of [the measurements below](#measurements-import-over-existing-records), unless a row says otherwise.
 
 ## Storing the run
 
@@ -58,3 +58,23 @@ They are now marked as bulk writes, as are the batches into which a run over thr
   The remainder is not profiled. Replicas read the old keys, compress the blocks with a record that stays again, and remove the old files.
 - Beside other writes, an import over records is 1.7 to 2.2 times slower than before, and one into an empty cluster loses more. That is the price of the latency target.
 - The policy learns from small writes. A cluster with a few a second stays near the first rate of 8 MiB/s for each node, though it could take more.
+
+## Measurements: import over existing records
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+```sh
+taskset -c 6-7 go test ./test/jobs -run '^$' -bench 'ImportOverRecords/.*-overwrite' -benchtime 1x -node-cpus '0-1 2-3 4-5'
+```
+
+`import --overwrite` of a million records into three two-core nodes with 12 partitions, without TLS, at `a18f2ef`. Runs beside writes add `-import-write-rate 1000 -records 600000`.
+Every record is checked. Under 1% was stolen. Rates are in thousands of records a second.
+
+| The cluster has | Rate alone | Median, over the empty cluster's | Rate beside 1,000 puts/s | Their p99, ms |
+| --- | --- | --- | --- | --- |
+| No records | 313; 259; 302 | | | |
+| One key for each 300, half of them not in the export | 229; 333; 220 | 0.76 | 41; 44; 65 | 8.1; 7.2; 7.5 |
+| Every key, with another value | 231; 252; 225 | 0.76 | 47; 60; 57 | 7.0; 7.7; 7.4 |
+| The same few keys, on one-core nodes | | | 14; 14; 17 | 12.7; 10.0; 10.3 |
+
+Without the import, the p99 is 4.7 to 5.6 ms. One-core nodes miss 10 ms even at the least bulk rate.

@@ -43,4 +43,4 @@ That took 0.5 µs a record, against 0.9 for all of a full export's client. What 
 | Index the unchanged versions of a section | The binary search had been 27% of the client's CPU with 7 links |
 
 A quarter of the remaining cost is spent on the start of a file whose middle a reader needs. The cost still grows with the links of a chain whose increments are
-sparse; [performance](../../docs/performance.md#jobs) has the figures.
+sparse; [the entry on the export format](export-format.md#measurements-jobs) has the figures.

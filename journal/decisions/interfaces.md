@@ -142,3 +142,34 @@ servers were a quarter idle, waiting for syncs.
 Decoding and indexing a directory of 50,000 partitions takes 0.13 to 0.15 s and 44 MB of allocations,
 over half of it in protobuf decoding. Locating a key then takes 0.6 to 0.8 µs, and recording a split 80 µs
 (`go test ./internal/directory -bench .`).
+
+## Measurements: interfaces
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`go test ./test/benchmarks -bench Interfaces -benchtime 300ms`, with 3 nodes on loopback and tmpfs. Thousands of records/s, as the median of 3 runs just before `8950b98`,
+through the Go client / gRPC / HTTP / the command line. Skewed data has Zipf-distributed tags, and Pareto-distributed values of 200 B to 1 MiB.
+
+| Operation | 100 B | 1 KB | 100 KB | Skewed |
+| --- | --- | --- | --- | --- |
+| Get | 1.9 / 1.2 / 1.2 / 0.04 | 2.1 / 1.2 / 1.2 / 0.04 | 1.6 / 0.79 / 0.86 / 0.04 | 1.8 / 1.0 / 1.1 / 0.04 |
+| Put | 1.7 / 0.73 / 0.98 / 0.04 | 1.8 / 0.79 / 0.99 / 0.04 | 0.87 / 0.54 / 0.74 / 0.04 | 1.7 / 0.81 / 0.95 / 0.04 |
+| Put, 64 callers | 37 / 18 / 21 / – | 34 / 20 / 21 / – | 3.3 / 1.4 / 2.0 / – | 32 / 18 / 22 / – |
+| Batch, just after those puts | 180 / 140 / 120 / 19 | 22 / 22 / 19 / 10 | 0.24 / 0.23 / 0.21 / 0.17 | 17 / 17 / 16 / 6.4 |
+| Pages of 10 | 16 / 8.8 / 8.2 / 0.42 | 16 / 8.4 / 6.7 / 0.38 | 4.3 / 2.7 / 0.59 / 0.22 | 16 / 8.7 / 7.4 / 0.41 |
+| Pages of 10,000 | 2,700 / 990 / 260 / 130 | 590 / 220 / 52 / 39 | 12 / 3.3 / 0.62 / 0.60 | 370 / 160 / 40 / 26 |
+| Whole scan | 25,000 / – / – / 2,500 | 3,500 / – / – / 430 | 56 / – / – / 7.3 | 1,600 / – / – / 500 |
+
+The runs alternated with those of `195fd36`. Over all 144 cases, the geometric mean of the ratios is 0.98 / 0.94 / 1.21 / 0.98.
+HTTP pages of 100 or more records of 1 KB are 1.7 to 2 times as fast. A batch yields to recent single writes; `-bench 'Interfaces//^batch$'` measures it alone.
+
+The table's puts precede `680b441`, which stopped delaying sequential callers behind a gateway. These figures are of a development build that includes it. They are thousands of calls/s with values of 1 KB, as the median and range of
+5 alternating runs of `-bench 'Interfaces/1KB/(put|get=64)/(go|grpc|http)' -benchtime 500ms`, on an otherwise idle machine with 32 AMD EPYC cores.
+
+| Calls | Go | At `195fd36` | gRPC | At `195fd36` | HTTP | At `195fd36` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Put | 1.73 (1.66–1.96) | 1.78 (1.68–1.84) | 1.06 (1.00–1.11) | 1.08 (0.97–1.17) | 1.20 (1.09–1.23) | 1.12 (1.06–1.20) |
+| Put, 64 callers | 29.7 (28.7–32.4) | 28.7 (23.7–31.7) | 20.3 (18.4–21.0) | 19.5 (18.2–20.8) | 20.0 (19.3–21.1) | 20.5 (19.0–20.7) |
+| Get, 64 callers | **43.4** (43.0–43.7) | 46.4 (43.8–48.1) | 25.3 (25.1–26.2) | 25.4 (25.0–26.1) | **26.5** (25.9–27.6) | 28.2 (26.6–28.8) |
+
+**Missed target:** on that machine, gets from 64 callers are 6% slower than at `195fd36` through Go and HTTP. With everything on 6 CPUs they are as fast.

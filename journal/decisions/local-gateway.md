@@ -37,4 +37,4 @@ A slow reader also bears more of the nodes' idle CPU: 0.05 cores are 0.6 µs for
 | 4 paced jobs without writes, once, side by side on 10 vCPUs each | 935 | 911 |
 
 The last row has `--profile throughput --keys 1500000 --tls --age-share 0.125 --zipf 0 --write-rate 1 --read-rate 0 --jobs 4 --scan-duration 12s --change-interval 0s --duration 10s --stagger 0s --warm-up-duration 2s --settle-timeout 15s --directory /dev/shm`.
-Every pair is within 1.3 times the Go client's CPU. **Missed target:** one of the gateway's two quiet nights [exceeds 10 ms](../../docs/performance.md#python-client).
+Every pair is within 1.3 times the Go client's CPU. **Missed target:** one of the gateway's two quiet nights [exceeds 10 ms](arrow-scans.md#measurements-python-client).

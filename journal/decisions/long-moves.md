@@ -60,7 +60,7 @@ A fixed limit on snapshots showed no gain, and was not kept. Files beyond the 51
 
 ## Repair beside scans
 
-This is the [repair](../../docs/performance.md#moves-and-repair) of three one-core nodes, on a guest with 32 vCPUs, in three alternating rounds of four clusters side by side.
+This is the [repair](#measurements-moves-and-repair) of three one-core nodes, on a guest with 32 vCPUs, in three alternating rounds of four clusters side by side.
 
 | Version | Link | Worst node's write p99, ms | Median repair time, s |
 | --- | --- | --- | --- |
@@ -73,3 +73,30 @@ This is the [repair](../../docs/performance.md#moves-and-repair) of three one-co
 On a guest with 8 vCPUs, the order was the reverse: 11.2 and 16.6 ms before, and 19.2, 21.5 and 121 ms after. So the gain in this scenario is not established.
 **The 10 ms are missed at 1 Gbit/s.** The two survivors' scans fill their links, and a faster link helps while a slower snapshot does not. That points to the
 [link's limit](link-pacing.md), which may take a queue for noise when a busy node first reaches the link's rate. This is not verified.
+
+## Measurements: moves and repair
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+These figures are of commit `c7bb347`. The moves are two at once to one of four nodes, each of 500,000 records, beside 2,500 writes/s a node.
+Their period includes the second after the move.
+
+```sh
+go test ./test/benchmarks -bench Moves -benchtime 1x -loaded-keys 4000000 -link-mbit 1000
+```
+
+| Write p99 before the moves, ms | During them, ms | Time, s |
+| --- | --- | --- |
+| 10.4; 9.7; 10.3; 9.3; 9.7 | 28.5; 12.0; 11.9; 9.4; 11.2 | 5.3; 7.1; 6.3; 5.2; 6.1 |
+
+The repair replaces the disk of one of three one-core nodes beside 40 unpaced jobs, on a guest with 32 vCPUs that ran four such clusters. It adds these flags to the
+[command above](write-latency.md#measurements-writes-beside-other-work): `--faults empty-disk --max-faults 1 --fault-interval 2s --duration 13s --write-only-duration 0s`.
+
+| Link | Worst node's write p99, ms | From the node's start to three replicas, s |
+| --- | --- | --- |
+| 1 Gbit/s | 13.0; 42.5; 14.2; 20.1; 15.3†; 17.7† | 3.8; 3.6; 5.5; 4.5; 4.1; 3.5 |
+| 10 Gbit/s | 11.0; 9.5; 10.0† | 4.0; 4.2; 4.4 |
+
+**Missed target:** write p99 exceeds 10 ms in most moves, and in every repair at 1 Gbit/s. On a guest with 8 vCPUs, three repairs gave 19, 22 and 121 ms.
+
+In one run of `BenchmarkZoneLossOnFullDisks` at `c3c42991`, on 4 CPUs of a busy Intel Xeon guest, none of 20 puts/s failed for 90 s after one of three zones was killed, on nine disks of 1 GiB that were about 70% full, and the status named the withheld repair of all 54 partitions.

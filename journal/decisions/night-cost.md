@@ -64,3 +64,20 @@ not count, because Valkey's jobs lacked CPU and reached only 85 to 89% of their 
 
 The gap to 1.45 is about 8% of the CPU time, and no single change that I found gives more than 2%. The Raft library's work for each message, a few percent, is the largest
 part that is not the kernel's; see [message-path.md](message-path.md).
+
+## Measurements: night
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`telwick bench nightly --profile night` paces 40 jobs to 72,000 records/s a node, on cached data and one-core nodes. These runs alternated on an AMD EPYC guest with 32 vCPUs, and add
+`--duration 20s --partial-passes --write-only-duration 4s --warm-up-duration 4s --settle-timeout 6s`. Valkey 9.1.0 ran as in `test/peers/compare.sh`, with one shard, which is its better setup.
+
+| Servers | Thousand records per server CPU-second | By core time | Worst node's write p99, ms | Get p50, ms | µs a write | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cdcb6e27` | 252; 348; **323** | 227; 306; 285 | **10.4**; 7.3; 7.5 | 1.0; 0.9; 0.9 | 401; 305; 307 | 655; 517; 644 |
+| 0.3.0 | 192; 186; 196 | 175; 170; 179 | 7.3; 7.4; 7.3 | 1.0; 1.0; 0.9 | 551; 499; 476 | 212; 218; 214 |
+| Valkey | 164; 161; 159 | 139; 136; 135 | 19; 19; 26 | 1.6; 1.8; 1.8 | 501; 552; 524 | 358; 369; 361 |
+
+The median is 2.0 times Valkey's, which is the target, and 1.68 times that of 0.3.0. **Missed target:** the first run, on a guest that had just started, exceeds 10 ms and gives 1.54 times Valkey's. [Huge pages](huge-pages.md#a-new-guest) are the suspected cause.
+Neither CPU figure counts the kernel thread that [finishes the log's writes](direct-log.md), about 8 µs a write. The default `--memory` of this guest allows more garbage than a small node's would.
+On two-core nodes, `ac561403` gave 311; 278; 255 thousand against 0.3.0's 155; 153; 159, at a p99 of 7.6; 8.3; **12.4** ms.

@@ -109,3 +109,35 @@ The headline had fallen from 4.4 million in 40 s runs to 3.6 million in 60 s run
 
 `throughput` did not regress. With 1 MiB values, the new code is 4 to 12% slower in every pair, and had tails of 31 and 146 ms on idle guests that the development machine did not show. The write throttle
 and the followers' bound of 4 MiB are suspects; neither was tested. `--profile cold` gave 455 in 118 s, against 617 in 68 s at `6df4bf6` on another guest. Those two were not alternated.
+
+## Measurements: on 8 vCPUs, with MongoDB and PostgreSQL
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+Telwick at `64c694e` ran with `--workers-per-job 0`, the client's default, and the peers as in `test/peers/compare.sh`, but with 1.5 million records on a server instead of Telwick's 2.25 million.
+Each peer ran first, on the same guest as the Telwick row above it.
+
+| System | Thousand records per server CPU-second | Thousand records/s a node | Write p99 | Disk bytes read for each delivered | Stolen, % |
+| --- | --- | --- | --- | --- | --- |
+| Telwick, FIFO queue | 594; 604 | 349; 348 | 9.2; 9.2 ms | 0.21; 0.21 | 1.3; 0.8 |
+| MongoDB 8.3.7, snappy | 159; 155 | 157; 152 | 56†; 56 s | 2.0; 2.0 | 0.4; 1.2 |
+| Telwick, `--link-queue priority` | 564 | 404 | **10.7** ms | 0.22 | 1.3 |
+| PostgreSQL 18.6, FIFO queue | 125; 131; 139 | 100; 100; 103 | 41†; 39†; 37 s | 6.3; 5.7; 5.8 | 3.7; 2.4; 0.7 |
+
+Per CPU-second, that is 3.8 times MongoDB and 4.3 times PostgreSQL; over the whole time of the servers' cores, 3.4 and 4.3 times.
+Of 1,500 offered writes/s, MongoDB completed under 100 and PostgreSQL under 570. Telwick completed all of its writes.
+
+Pages took 78% of the link with the FIFO queue, and 90% with the priority queue. Disk space was 1.12 to 1.13 times that of freshly loaded data, and at most 1.19 times.
+With the profile's own 2 workers a job, on a third guest with 7 and 4% stolen, one run with each queue gave 580 and 522 thousand records per CPU-second,
+0.19 and 0.18 bytes read, and a write p99 of 18† and 21† ms.
+
+In the `night` scenario, which is paced to about 72,000 records/s a node, on the same two guests:
+
+| System | Thousand records per server CPU-second | Write p99 | Stolen, % |
+| --- | --- | --- | --- |
+| Telwick | 228 | 8.1† ms | 3.5 |
+| MongoDB, snappy | 95; 96 | 8.9; 14 s | 0.1; 0.5 |
+| Telwick | 220 | 8.3† ms | 3.1 |
+| PostgreSQL | 165; 181; 201 | 125; 754†; 67 ms | 1.3; 3.2; 0.5 |
+
+**Missed targets:** the paced lead over PostgreSQL is 1.2 times instead of 1.6. With the client's default, disk reads exceed 0.2 bytes for each delivered. With the priority queue, write p99 exceeds 10 ms.

@@ -95,3 +95,18 @@ One run each with 2, 4, 8 and 32 processors gave 200, 205, 205 and 368 MiB, and 
 At 5,000 writes/s, 56 MiB of headroom meant 0.8 to 1.6 collections a second, with mark phases of 13 to 29 ms. In a prototype, the write p99 without collections was 7.0 instead of 11.9 ms.
 The headroom first became a quarter of `--memory`. A night's load then held 570 MiB, and a killed node was noticed after 240 ms instead of 50, because Linux frees a process's memory before it closes its sockets, at about 0.2 ms for each MiB.
 The headroom is now the allocation of 8 s, up to that quarter.
+
+## Measurements: memory
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`go test ./test/benchmarks -bench 'ManyClients|UnderOverload|UnreadResponses' -benchtime 1x -cpu 3 -node-memory 256MiB -node-processors 32`, at `f1d13fd`, on 32 shared cores,
+one run each. At that `--memory`, a node uses 8 processors. A node admits 1,024 Go clients. Peak RSS is `VmHWM`.
+
+| Measure | Result |
+| --- | --- |
+| Puts/s of 1,000 clients; of 3,000 | 23,400; 39,800 |
+| The same with TLS | 49,600; 25,400 |
+| Slowest `cluster status`; peak RSS, in those runs | 0.11 s; 219 to 235 MiB |
+| Peak RSS under 21 kinds of overload | 148 to 227 MiB |
+| Peak RSS with 200 connections that never read, with `-node-processors 1`, as of `5c8f01c` | 135 MiB |

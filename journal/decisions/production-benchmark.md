@@ -50,3 +50,19 @@ A PostgreSQL standby cancelled a page after lagging for 30 s, so its delay is no
 
 A writer used to load and finally read its own shard, so the slowest machine set the pace. Loaded values need no history, and a final read needs it only for the check. Any worker now takes
 the next 4,096 keys, and the owner checks the replies. With 12 nodes and 100 worker processes on one machine, a paced and an unpaced run were exact.
+
+## Measurements: production
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`telwick bench nightly --profile production` runs 40 jobs on one-core nodes with TLS, 1 Gbit/s links, aged data larger than memory, moves, and 500 writes/s a node.
+
+`cdcb6e27` alternated with release 0.3.0 on an AMD EPYC guest with 32 vCPUs, with 128 writing clients and `--partial-passes --duration 25s --stagger 10s --rest-duration 0 --write-only-duration 0 --settle-timeout 10s`.
+The figures include the jobs' start. Both versions had the same clients.
+
+| Servers | Thousand records per server CPU-second | Thousand records/s a node | Worst node's write p99, ms | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| `cdcb6e27` | 485; 463; 547 | 362; 348; 370 | **10.4**; 9.6; 8.6 | 215; 212; 217 |
+| 0.3.0 | 417; 435; 342 | 310; 291; 273 | 22.1; 11.1; 14.2 | 218; 213; 212 |
+
+**Missed targets:** the ratio of the medians is 1.16, not 1.4. Two runs exceed 9 ms, and one exceeds 10. Valkey was not run beside these; [earlier](where-the-write-time-goes.md#earlier-figures) it gave 182 and 189 thousand.

@@ -28,3 +28,24 @@ that was not committed, whose right side no route names.
 The log is applied only up to a split that is not known to be committed. A write after it can have been acknowledged only in the last round trip.
 
 The third row is the subject of [the missed split](../bugs/missed-split-deletes-the-last-copy.md).
+
+## Measurements: recovery
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+The targets are one [command](../../docs/recovery.md), and after a power failure no lost write and a pause of the healthy partitions under 5 s.
+
+```sh
+TMPDIR=/dev/shm go test ./test/benchmarks -run '^$' -bench Recovery -benchtime 1x -loaded-keys 200000
+```
+
+100 nodes in three zones have 200 partitions, each with a writer that puts up to 10 keys a second. Three runs of `db5684eb` on a guest with 32 AMD EPYC vCPUs had 37†, 2.5 and 0.6% stolen.
+
+| | Every node is killed and rebooted; 5 of one zone never return | Two zones are lost |
+| --- | --- | --- |
+| `cluster recover`, s | 25.0; 21.1; 21.3 | 1.7; 0.6; 1.7 |
+| Rebuilt intervals | 29 | 200 |
+| Acknowledged writes lost | 0; 0; 0 | 2; 4; 9, which the remaining zone lacked |
+| Longest pause of a healthy partition, s | 4.2; 0.9; 1.0 | |
+| Longest pause of a rebuilt partition after the command, s | 1.5; 2.2; 2.5 | |
+| From the command's end until every partition is repaired, s | 2.1; 2.2; 2.4 | |

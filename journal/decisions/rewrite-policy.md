@@ -60,3 +60,33 @@ Three one-core servers reproduce the collapse in 210 s: `--profile paced --nodes
 
 The peak RSS was 265 and 260 MiB, which exceeds `--memory`: Pebble held about 70 MiB outside the heap, where the plan allowed 64. With a quarter more set aside, a run of 160 s without TLS peaked at 249 MiB.
 Its live heap was 71 MiB and still growing, of which the tables of request IDs took 19.
+
+## Measurements: storage
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`BenchmarkAging` drives one store with `--memory 2GiB` at the rates of `dense`, and verifies every record after a restart. The two sizes ran side by side on tmpfs, on a loaded guest with 32 vCPUs,
+once at `096348e` and once at `1454d6e`. Each run measured 30 million uniform overwrites, after as many to warm up.
+
+```sh
+MALLOC_ARENA_MAX=1 MALLOC_MMAP_THRESHOLD_=524288 go test ./internal/storage -run '^$' -bench 'Aging$' -benchtime 1x -timeout 0 -cpu 6 \
+    -aging-records 100000000 -aging-warm-up 0.3 -aging-length 0.3    # 34 GiB in $TMPDIR; for 20 million, both shares are 1.5
+```
+
+| Records | 20 million | 100 million |
+| --- | --- | --- |
+| CPU an applied write, with its pages and rewrites, µs | 21.7; 23.3 | 24.9; 26.8 |
+| Bytes written for it, without the log | 1,990; 1,990 | 2,230; 2,260 |
+| Space over that of the loaded store: mean (peak), in both runs | 1.27 (1.31) | 1.27 (1.29) |
+| Peak RSS, MiB, with 4 bytes a record for the benchmark's checks | 759; 756 | 1,591; 1,579 |
+| CPU a get, µs | 21; 22 | 34; 28 |
+| The same just after a restart, without key filters | 39; 42 | 121; 115 |
+
+**With the log, three servers wrote 3,260 bytes for each write on each replica,** and about 3,500 reached the device. The store took 1.33 times its loaded size, and at most 1.37. That is one exact run of a development build, over about three cycles of rewrites
+on 8 vCPUs, with a fifth of the data and the memory, in which 5% of the writes delete. Its clients were too slow to measure latency.
+
+```sh
+telwick bench nightly --profile dense --keys 4000000 --server-argument=--memory=410MiB --memory-limit 0 --link-mbit 0 --tls=false --warm-up-duration 60s --duration 380s
+```
+
+The aim of 2.5 KB with a space of 1.25 is missed. With incompressible values, a write costs 6.3 KB without the log, because nothing shrinks.

@@ -4,7 +4,7 @@
 
 Scan throughput a node must stay within 20% from 6 to 96 nodes, with exact results and a write p99 of 10 ms. Servers
 were 2-core virtual machines. Their network runs in tunnels on the same cores, carries about 130 MB/s a node, and has a
-median round trip of 2.3 to 3.8 ms. `docs/performance.md` has the method and the current figures.
+median round trip of 2.3 to 3.8 ms. [The measurements](#measurements-scale) have the method and the figures.
 
 ## These machines cannot reach 10 ms
 
@@ -91,7 +91,7 @@ Compactions fell behind on nodes with 18 GiB. [delta-compaction.md](delta-compac
 ## The night on 402 machines
 
 Rehearsals on 24 and 96 servers cost a quarter of the large run, and every step of it worked the first time: `cluster init` took 4 s, loading 22 million keys 21 s, checking the passes 31 s, and
-reading every key 26 s. The zone had no under-replicated partition about 10 s after its reboot. The three new nodes ended with 18 replicas each, like the others. `docs/performance.md` has the figures.
+reading every key 26 s. The zone had no under-replicated partition about 10 s after its reboot. The three new nodes ended with 18 replicas each, like the others. [The figures](#a-night-with-faults) are below.
 
 600 servers with their clients would have needed about 1,850 cores. Starting them and one run with faults would have used all the machine time that was left, with none for a failure or for the unpaced run.
 
@@ -132,3 +132,80 @@ A node that has just started needs about 10 s to reach its link's rate on these 
 
 In one 48-node run, one node's writes had a median of 38 ms and a p99 of 520 ms, while the others were normal. Its log was not kept.
 The pacer lowers the minimum share only for a full link, and nothing then moved leaders away from a node that was slow but alive. `failover.md` adds that for a slow disk or CPU.
+
+## Measurements: scale
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+Servers are 2-core virtual machines in three zones, with TLS and 500 writes/s a node, and clients have 4 cores. Their network runs in tunnels on the same cores, and their processors differ.
+The data is cached: 19,000 to 170,000 keys a node. [Benchmark](../../docs/benchmark.md#an-existing-cluster-and-many-client-machines) has the commands. Each figure is one run. Where no commit is named, it is `57c0e3e` or, on 6 and 24 nodes, a few commits earlier with the same choice of replicas.
+
+### A night with faults
+
+Forty jobs ran at a night's ratios: 1.1 writes a key and 80 moves or splits in each pass. A whole zone lost power for 10 s and rebooted, and a segmented `export` wrote to a bucket, which `verify` then read.
+`dead-after` was 45 s. **No key was missed or repeated, no write failed, and no operator acted.** Every key's history was linearizable, and no partition ended under-replicated.
+
+| Servers | 24, at `f131ec9` | 96, at `0a149ed` | 402 |
+| --- | --- | --- | --- |
+| Machines destroyed; added | 1; 2 | 1; 0 | 2; 3 |
+| Writes/s; seconds | 12,000; 120 | 48,000; 75 | **201,000**; 180 |
+| Keys; records verified, millions | 0.7; 52 | 2.7; 126 | 22; **1,305** |
+| Length of a pass, against its pace, s | 62 of 60 | 62 of 60 | 124 of 120 |
+| Write p99; slowest write, ms | 30; 489 | 43; 1,065 | 44; 1,475 |
+| Write p99 before the scans, ms | 22 | 30 | 32 |
+| Write p99 of `bareprobe`, ms | 11 | 17 | 26 |
+| Server CPU a write without scans, µs | 770 | 820 | 793 |
+| Cores a node; peak RSS, MiB | 0.43; 475 | 0.42; 573 | 0.44; 665 |
+| Hosts of the export; its seconds | 8; 80 | 4; 52 | 4; 112 |
+
+Without faults, 402 nodes had a write p50 of 8.7 ms and a p99 of 42 ms beside scans, and 8.4 and 38 ms without them; the probe's p50 was 4.6 ms. A write then took 826 µs.
+On 6 nodes, it took 629 µs at `f131ec9`, and on other machines 1,179 and 1,248. So 402 nodes need 26 and 31% more than the best of those, against a target of 30%.
+
+**These machines miss 10 ms,** as does `bareprobe`, which is only two round trips and a sync. 600 servers were not tried.
+
+On 12 nodes at `2744420`, with `--memory 512MiB`, 31 minutes of overlapping faults verified 409 million records at a write p99 of 45 ms, in at most 368 MiB. The faults were a destroyed node,
+rolling restarts, a zone's power loss, full disks, blocked ports and pauses. No write failed.
+
+### On 450 one-core servers
+
+At `8c7d3d90`, beside 225,000 writes/s, 40 unpaced jobs with 64 workers each read 13.5 million keys in 119 s, with no violation. That is **10,400 records/s a node**, and 5.3 times the hardware's limit.
+With that version's default workers, which took slow pages for a queue, they read **1,240 records/s a node**. Writes alone saturate these machines: their p50 was 31 ms, and their p99 174 and 334 ms. [The journal](where-the-time-goes.md) shows where the time goes.
+
+### Unpaced
+
+Each run lasts 20 to 35 s. That includes about 10 s in which the measured version searched for its link's rate.
+
+![Scans grow from 1.5 million records/s on 6 nodes to 33 million on 400](scaling.svg)
+
+| Servers | 6 | 24 | 96, at `0a149ed` | 400 |
+| --- | --- | --- | --- | --- |
+| Hosts of the 40 jobs | 20 | 20 | 20 | 40 |
+| Thousand records/s a node | 257 | 262; 267; 236 | 95 | 82 |
+| Write p99, ms | 39 | 42; 38; 37 | 38 | 44 |
+| Median MB/s into a host; with plain TCP instead | | | 166; 256 | 254; 235 |
+
+On 400 nodes the jobs' own links are full. On 96, they are two thirds full, with a client that [waited longer for slow nodes](#the-slowest-node).
+
+### Export from several hosts
+
+14 million records from 24 idle nodes at `f131ec9`. A time is that of the slowest host.
+
+| Hosts | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| To each host's disk, with `--no-wait`, s | 16.7 | 9.2 | 5.3 | 2.8 |
+| To one bucket on 8 two-core SeaweedFS machines, s | 39 | 20 | 17 | 14 |
+
+**Missed target:** 8 hosts are 6.0 times as fast as one, and only 2.7 times with this bucket, which takes about a million records/s.
+
+### Extrapolation to 4 billion keys
+
+These figures are calculated for 600 nodes and a night of one hour. The [production](production-benchmark.md#measurements-production) profile shows a node's rate when its data exceeds its memory.
+
+| | Needed | Measured |
+| --- | --- | --- |
+| Records/s a node | 74,000 | 82,000 on 400 nodes, with full client links |
+| Records/s of each of the 40 jobs | 1.1 million | 820,000 on one host, with the default of at most 64 workers |
+| Hosts of each job, with `--segment` | 2, and so up to 128 workers | |
+| Bandwidth of each job; of all | 2.6; 102 Gbit/s | 287 bytes a record |
+| Client cores of each job | 2.2 | 2 µs a record |
+| Hosts of one export: to disks; to a bucket | 2; 4 | 840,000; 360,000 records/s on one host |

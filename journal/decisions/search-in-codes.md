@@ -25,3 +25,14 @@ The table of steps takes 64 KiB, and about 4% of a page's time to build. It is b
 - A filtered page examines up to four times the rows of another, which takes about as long as sending that one.
 - A change scan takes no filter: a record that ceases to match would have to appear as a deletion.
 - A node of 0.3.0 ignores the field. The client therefore requires feature level 2, and the page's checksum covers the text.
+
+## Measurements: filters
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`sudo go test ./test/benchmarks -run '^$' -bench Contains -benchtime 4x -link-mbit 1000` scans a million cached records on three one-processor nodes. The first run was on a busy Intel Xeon guest. The second is of `38c0dd9e`, on 12 AMD EPYC vCPUs beside two other clusters.
+
+| Records that `contains` selects | No filter | 1% | 10% | All |
+| --- | --- | --- | --- | --- |
+| Thousand examined records/s a node | 372; 336 | **3,099; 2,169** | 1,160; 1,064 | 118; 117 |
+| Server CPU for each, µs | 0.40; 0.81 | 0.32; 0.42 | 0.48; 0.77 | 1.95; 3.83 |

@@ -58,7 +58,7 @@ In 100 s of modelled Poisson arrivals, 0.19% of 8,000 calls/s were marked, again
 Only for gRPC with 64 callers is every run faster than every earlier one. The limit of gets is a trade-off: sharing requests costs HTTP latency where cores are idle. It stays, because it gains in the three
 other cases, and saves CPU where that is scarce.
 
-Gets of the Go client remain 6% [slower than at `195fd36`](../../docs/performance.md#interfaces) on that machine, and not on 6 CPUs. A build without the standby follower gave 45.5, 43.4, 45.4 and 44.3, so
+Gets of the Go client remain 6% [slower than at `195fd36`](interfaces.md#measurements-interfaces) on that machine, and not on 6 CPUs. A build without the standby follower gave 45.5, 43.4, 45.4 and 44.3, so
 about 4% are probably a barrier's wait for one follower instead of the faster of two. The standby [saves 6% of a night's CPU](tuning-mechanisms.md). Exempting only the barriers of sequential callers was not tried.
 
 A `night` of 18 s on the busy machine gave 223, 214 and 203 thousand records per CPU-second before, and 196, 229 and 196 after, which does not resolve a change. Its write p50 stayed at 3.0 to 3.6 ms,

@@ -32,10 +32,25 @@ A range tombstone would be immediate, but bypasses holds, change scans and the l
 
 The first version called `Batch`, and took 9.8 s for 600,001 keys on an idle cluster, but 2.7 s beside users. A page of photo records has under 128 KiB of keys,
 so its batch counted as a user's write, and the leader slowed the larger batches for it. With every batch as bulk work, two runs took 5.6 and 5.7 s, and 2.3 and 3.2 s beside users.
-Those runs were on 4 shared Xeon vCPUs. On [a machine with slower writes](../../docs/performance.md#the-photo-service), where users' p99 is near the target without any other work, one of three deletions beside them took 23 s.
+Those runs were on 4 shared Xeon vCPUs. On [a machine with slower writes](#measurements-the-photo-service), where users' p99 is near the target without any other work, one of three deletions beside them took 23 s.
 At the least rate of bulk work, 2 MiB/s, the 23 MB of keys would take 11 s (calculated). The store's backlog from the preceding load lowers that rate, and may be the cause. That was not examined, nor why the idle case takes 6 s.
 
 ## A start key
 
 A start key is only a lower bound of the range, so tokens are unchanged. One that lacks the prefix's tag is refused. Its hash would select all keys or none,
 and the likely mistake, passing only the part after the prefix, would then work for half of its values.
+
+## Measurements: the photo service
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+`go test ./test/photos -run '^$' -bench 'Backfill|DeleteUser' -benchtime 1x` at `12f70ad8`, with 3 nodes. Users of the [example](../../examples/photos) make 300 atomic changes a second.
+
+| Work | Speed | Users' write p99, ms |
+| --- | --- | --- |
+| None | | 9.1; 4.6; 8.3 |
+| An unpaced backfill of 200,000 photos | 5,100; 15,800; 8,000 photos/s | 9.3; 7.7; 8.6 |
+| `delete --prefix` of 600,001 keys, without users | 6.0; 6.3; 6.1 s | |
+| The same beside users | 9.3; **23.4**; 12.1 s | **11.1**; **10.7**; 7.9 |
+
+**Missed targets:** beside users, one deletion exceeded 15 s, and two a p99 of 10 ms. Each directly follows the load of its keys.

@@ -62,7 +62,7 @@ Values in files of their own would remove all three. That needs a new log format
 
 ## Result: the target of 3.3 is missed
 
-On a quiet guest with 32 vCPUs, `production` gives 2.6 to 2.8 times Valkey ([the figures](../../docs/performance.md#production)), which is no better than before. Over the same period the store began
+On a quiet guest with 32 vCPUs, `production` gives 2.6 to 2.8 times Valkey ([the figures](production-benchmark.md#measurements-production)), which is no better than before. Over the same period the store began
 to rewrite at a stale share of 1/4 instead of 1/16, and the profile to age it four times as much, so a block has about 8 delta rows instead of 2. That probably took what the changes above gained;
 the two releases were not alternated on that guest. By the profiles on 8 vCPUs, pages that cost nothing to build would add about a sixth. The rest must come from the write path and its packets.
 

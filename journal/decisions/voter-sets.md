@@ -62,4 +62,30 @@ telwick bench nightly --profile night --nodes 18 --keys 180000 --jobs 0 --read-r
     --age-share 0 --write-only-duration 0 --warm-up-duration 3s --duration 10s --settle-timeout 3s --server-binary BINARY
 ```
 
-[The ring again sent a quarter fewer packets](../../docs/performance.md#placement). In the only quiet pair it took 4% less CPU. It took 24 and 18% less in the others, where 27 and 4.2% were stolen from the scattered cluster, and 2.0 and 2.4% from the ring.
+[The ring again sent a quarter fewer packets](#measurements-placement). In the only quiet pair it took 4% less CPU. It took 24 and 18% less in the others, where 27 and 4.2% were stolen from the scattered cluster, and 2.0 and 2.4% from the ring.
+
+## Measurements: placement
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+In the planner's model, 6 of 600 nodes fail at once. Cells are for a new cluster; and after 120 replacements.
+
+```sh
+go test ./internal/control/planner -run '^$' -bench FailureOfOnePercent
+```
+
+| Created by | Replicas | Sets of voters | Some quorum is lost, % | Active followers of a leader |
+| --- | --- | --- | --- | --- |
+| This release | 3 | 600; 767 | 9.6; 12.2 | 1.0; 1.2 |
+| | 5 | 1,073; 1,537 | 0.33; 0.53 | 2.3; 2.9 |
+| 0.3.0, then upgraded | 3 | 1,199; 1,384 | 26; 27 | 2.0; 2.2 |
+| | 5 | 1,372; 1,647 | 0.59; 0.74 | 3.6; 3.9 |
+
+`38c0dd9e` ran with each placement on 18 one-core nodes at 500 writes/s each, without scans. [The journal](#on-processes) has the command.
+
+| Placement | Packets a write | µs a write | Worst node's write p99, ms |
+| --- | --- | --- | --- |
+| This release | 2.6†; 2.8†; 2.7 | 431†; 425†; 424 | 12.3†; 38.7†; 9.1 |
+| 0.3.0 | 4.0†; 3.7†; 3.5 | 570†; 516†; 443 | 25.9†; 10.6†; **15.4** |
+
+**Missed target:** five of the six runs exceed 10 ms, one of them on a quiet host.

@@ -98,7 +98,7 @@ write p99. The mean time from a write's arrival at its leader to the reply was 2
    because the core was busy with writes. Its formula then settles at the minimum of 2 readers, which fits the measured 5.3 pages/s a job: about 80 pages in flight for 450 servers. A fixed count was 8.4 times as fast. The controller needs a signal that rises with its own load, such as the wait that the server measures.
 2. **Packets and syncs of the write path: the servers were busy.** Without any scan, 500 writes/s keep the core 70% busy beside 22% stolen. That is 1,400 µs a write, of which only 560 are in the server process.
    Each write costs the servers 5.8 packets sent, 6.2 received and 0.6 syncs. A log sync is in progress two thirds of the time while the disk is busy for a tenth, so most of it is a wait for the core. Pages got 2.6% of the core, and cost about 2 µs a record.
-   Cheaper pages would therefore gain little, whereas each 3% of the core that writes give up would, by estimate, double the pages' share. The write p50 of 31 ms probably has the same cause: two-core servers [had 8.7 ms](../../docs/performance.md#a-night-with-faults).
+   Cheaper pages would therefore gain little, whereas each 3% of the core that writes give up would, by estimate, double the pages' share. The write p50 of 31 ms probably has the same cause: two-core servers [had 8.7 ms](scaling.md#a-night-with-faults).
 3. **The tail,** which is a tenth of the pass: move the pages that wait at a saturated leader to its followers.
 
 The load took 37 s, at 810 keys/s a server. Its batches of 4,096 keys spread over 2,700 partitions, so they cost nearly as much as single writes.

@@ -108,7 +108,7 @@ These were the manual's figures. All but the first section precede release 0.3.0
 
 ### Before huge pages
 
-`ac561403` against 0.3.0, with the columns of [the manual](../../docs/performance.md#production). The ratios were 1.29 in `production`, and 1.92 over Valkey in `night`.
+`ac561403` against 0.3.0, with the columns of [the later runs](production-benchmark.md#measurements-production). The ratios were 1.29 in `production`, and 1.92 over Valkey in `night`.
 `cdcb6e27` gave 1.16 and 2.0 on other guests. The two commits never ran side by side, and each one's runs differ by more than that, so a loss in `production` is neither shown nor excluded.
 
 | `production` | Thousand records per server CPU-second | Thousand records/s a node | Write p99, ms | Peak RSS, MiB |

@@ -79,3 +79,36 @@ Shared, on tmpfs, three one-core nodes; without overload scans reach 4.4 million
 | 4,096 in flight | 48,300 | 167 | 940,000 |
 
 The documented eighth of a core is worth about 550,000 records/s, before compactions take their turns.
+
+## Measurements: writes beside other work
+
+[Measured commits](benchmark.md#measured-commits) gives the notation, and the default commit and hardware.
+
+Each row adds its flags to this command, whose data is cached. The 40 jobs run unless the row says otherwise. The rows with 1 MiB values and with gzip
+are of `8950b98`, on a guest with 32 vCPUs, where the two with gzip ran side by side.
+
+```sh
+telwick bench nightly --profile production --nodes 3 --keys 400000 --memory-limit 0 --rest-duration 0 --partial-passes \
+    --duration 15s --stagger 1s --warm-up-duration 2s --write-only-duration 4s --settle-timeout 4s
+```
+
+| Other work | Worst node's write p99, ms | Thousand records/s a node | Stolen during scans, % |
+| --- | --- | --- | --- |
+| Only the jobs | 8.5; 14.1†; 9.5 | 347; 259; 320 | 0.5; 12; 1.4 |
+| Values of 1 MiB: `--large-value-share 0.005` | **18.0; 19.5; 30.8** | 117; 139; 101 | 0; 0; 0 |
+| The same without scans | **16.0**; 8.9; **17.3** | | |
+| A bulk load without scans: `--bulk-load-duration 10s` | 7.0†; 6.9; 8.3 | | |
+| After that load, without scans | 6.1†; 5.9; 7.0 | | |
+| After that load | 14.6†; 8.4; 8.8 | 258; 335; 332 | 11; 0.9; 1.8 |
+| A bulk load: `--bulk-load-with-scans` | 8.4; 11.1†; 12.6† | 255; 266; 171 | 0.2; 3.7; 4.1 |
+| `--scan-interface grpc --scan-compression gzip` | 9.1; **12.3**; 8.3 | 74; 76; 97 | 0.6; 0.2; 0.1 |
+| `--scan-interface http --scan-compression gzip` | 9.0; 15.4†; 8.3 | 66; 64; 75 | 0.7; 0.2; 0.2 |
+| The same with `zstd` | 8.1 | 86 | 0.1 |
+| The same without compression | 9.1 | 73 | 0.7 |
+
+**Missed targets:** on a quiet host, write p99 exceeds 10 ms with large values, and in one of three gRPC runs.
+gRPC and HTTP scans stay below 140,000 records/s a node. Large values also cut the scan rate to about a third.
+
+With 128 writing clients, a development build after 0.3.0 gave [10.0 and 9.2 ms](where-the-write-time-goes.md#failures-and-large-values) beside values of 1 MiB, **11.2 and 12.7** beside a node that is killed and returns at 2,000 writes/s a node, and **12.9** in a repair.
+
+A bulk load yields to other writes: it ran at 9,100 to 9,300 keys/s, and at 5,800 to 7,200 beside scans. The first release loaded 78,000 keys/s, at a worst node's p99 of 410† ms (one run, 9% stolen).
