@@ -161,7 +161,7 @@ func (e *Engine) loadState() error {
 	if err := e.deltas.LoadSymbols(oldestEpoch, e.table.loadSymbolTables); err != nil {
 		return err
 	}
-	return errors.Join(e.staging.load(), e.files.OpenDirectory(), e.purger.load())
+	return errors.Join(e.staging.load(), e.files.OpenDirectory(), e.reserveMarkedNumbers(), e.purger.load())
 }
 
 func (e *Engine) newMaintainer() *maintainer {

@@ -18,8 +18,7 @@ Only the last was built.
 | **Replace a part of the file, and keep the deltas** | Chosen. No write pauses, and no quorum is needed |
 
 A block file is immutable, and each later write of a key is a delta row that hides the file's record. So for the keys that the file still answers, every state since the file was written is the same.
-A peer's records at any log index between the file and the local applied index are therefore a valid file. The replica asks for an index no lower than its own, and installs the patch once it has reached that index.
-The term of that entry guards against another history. The segment table already cut files for runs, so no stored format changed.
+A peer's records in any state between the file and the local one are therefore a valid file. The segment table already cut files for runs, so the segments kept their format.
 
 ## Decisions
 
@@ -40,11 +39,37 @@ Forty seeds with `-faults 'read errors|corrupt|^crash$|partition|slow step'` ins
 One run on three processes and four cores had 300,000 records of 600 bytes, a writer and a scanner. After two random overwrites in each large block file of every node, a check was clean within 1.8 s, with 34 patches and no snapshot.
 All block files of one node were then deleted, and a check 4.5 s later was clean, after 71 more patches. No call failed, and all 39 scans were whole. The slowest write took 36 ms. Gigabytes of missing files were not measured.
 
+## Stopped, lagging and forked peers
+
+The first version asked for a log index no lower than the replica's own, compared that entry's term, and ran only between running replicas. That had three faults:
+
+- A write that is the first to read a damaged block is already committed, so its replica stops. With different blocks on three replicas, the partition recovered in 68 of 224 runs.
+- A peer that was behind served no patch, although the damaged file was usually much older than its last write.
+- A leader that resumes from a memory image uses an index and a term twice. `TestReplicaTakesAPatchOnlyFromAPeerWithTheSameWrites` showed a replica with a value that only the other history had.
+
+A stopped replica often cannot use a peer that is ahead, which may have overwritten the record that it needs. So the replica that is furthest ahead must take patches from those behind it, and then send them snapshots.
+
+| Option | Result |
+| --- | --- |
+| Keep a replica in Raft while its applier waits for a patch | Not built. A leader that applies nothing, and a running replica that asks for a snapshot, are new states of the protocol |
+| **Let a stopped replica take and serve patches from its stored state** | Chosen. Raft does not change |
+| Bound a file's age by its highest version | Deletions store no version, so a patch could bring a deleted record back |
+| A log index in each file's summary | A file can span partitions after a split |
+| Search the log for writes to the interval | A purge removes those entries, and a failed condition looks like a write |
+| **Marks in the replica's metadata: a file number and a count of writes** | Chosen. One value of a few hundred bytes joins a commit if the node has created a file since the last. Thinning can halve a file's known age. File numbers were reused after a restart, and now pass every mark |
+| Compare the entry's checksum, as appends do | An idle partition has discarded its entries |
+| Compare the history's branches | Such a fork stays within one branch |
+| **Compare the last requests in the deduplication table** | Chosen. It is replicated state, and survives purges and snapshots |
+
+The partition with different blocks now recovers in 224 of 224 runs. A temporary fault of the simulation flipped bits in the block files of any node, without limit, beside network partitions.
+In 120 seeds, 1,986 patches passed the comparison: 243 from a peer that was behind, and 22 for a stopped replica. No answer was wrong. Two seeds stayed unhealthy:
+one had the same block damaged everywhere, and in the other the only intact copy lacked 37 writes of the file.
+On processes, six clusters with concurrent adds to three different damaged blocks were repaired within 0.6 to 26 s, and lost no write.
+
 ## Still open
 
-- A write that is the first to read a damaged block is already committed, so its replica stops, and falls behind. Its peers can then use no patch from it, because they cannot tell whether their file precedes its last entry.
-  If that happens to all but one, and that one is damaged too, nobody is repaired. A log index in each file's summary would lift this. If the same block is damaged everywhere, all replicas would also have to agree to skip the write.
+- If the same block is damaged everywhere, a write that is the first to read it stops every replica. They would have to agree to skip it, although an absent one may have applied and answered it.
 - A file with a block that no replica can read is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
-- For the same reason, an intact replica that needs a snapshot serves no patch, and gets no snapshot from peers that share a damaged block.
+- A peer whose last write has left the deduplication table serves no patch. The history would admit it, but cannot see a fork within a term, and the patch would then spread to every replica. We kept the outage.
 - At feature level 1 a peer may not serve patches, so the replica leaves service. We expected that replicas which are all damaged would then wait for level 2. They do not: each verifies and patches its data once it has reopened, in 30 of 30 runs in virtual time.
   The gap is a cluster in which exactly one damaged replica is upgraded. On processes, three of four such clusters were unrepaired after almost 5 minutes, while two of release 0.3.0 and two with two upgraded nodes took 70 to 142 s, measured every 70 s.

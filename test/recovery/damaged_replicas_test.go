@@ -264,18 +264,28 @@ func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
 }
 
 func TestPartitionServesIntactKeysAfterConditionsReadTheDamageOfEveryReplica(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		// With different damaged blocks, the partition stops in only about two of three runs.
-		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, damagesKeys: true})
-		for index := range c.Nodes {
-			// The condition fails, or the partition has stopped.
-			_, err := c.Store.Put(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index)), nil, kvclient.IfAbsent())
-			require.Error(c, err)
-		}
-		time.Sleep(3 * time.Minute)
-		_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 3)))
-		knownissue.ExpectFailure(c, err)
-	})
+	for _, damagesSameBlock := range []bool{false, true} {
+		t.Run(fmt.Sprint("damagesSameBlock=", damagesSameBlock), func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: damagesSameBlock, damagesKeys: true})
+				for index := range c.Nodes {
+					// The condition fails, or the partition has stopped.
+					_, err := c.Store.Put(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index)), nil, kvclient.IfAbsent())
+					require.Error(c, err)
+				}
+				time.Sleep(time.Minute)
+				if !damagesSameBlock {
+					_, err := c.Store.Get(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, 3)))
+					require.NoError(c, err)
+					c.requireRepair(values, 3)
+					return
+				}
+				time.Sleep(2 * time.Minute)
+				_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 3)))
+				knownissue.ExpectFailure(c, err)
+			})
+		})
+	}
 }
 
 // The replicas leave service, and patch each other once they have reopened.
@@ -291,17 +301,33 @@ func TestReplicasWithDifferentDamagedBlocksRepairEachOtherAtFeatureLevel1(t *tes
 	})
 }
 
-func TestIntactReplicaThatNeedsASnapshotRepairsItsPeers(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, intactCount: 1, hasShortPurge: true})
-		c.stopNodes(3)
-		_, err := c.Store.Put(c.Context(), []byte(findDamagedKey(values, 1)), nil)
+// missWrites damages the same block on nodes 1 and 2, and makes node 3 miss writeCount writes that the logs then lack.
+func (c *recoveryCluster) missWrites(writeCount int) (values map[string][]byte) {
+	values = c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, intactCount: 1, hasShortPurge: true})
+	c.stopNodes(3)
+	key := findDamagedKey(values, 1)
+	for count := range writeCount {
+		values[key] = fmt.Append(nil, count)
+		_, err := c.Store.Put(c.Context(), []byte(key), values[key])
 		require.NoError(c, err)
-		time.Sleep(time.Minute) // The purge removes that write from the logs.
-		c.startNodes(3)
-		c.detectDamageByCheck()
+	}
+	time.Sleep(time.Minute) // The purge removes those writes from the logs.
+	c.startNodes(3)
+	c.detectDamageByCheck()
+	return values
+}
+
+func TestIntactReplicaThatNeedsASnapshotRepairsItsPeers(t *testing.T) {
+	for _, writeCount := range []int{1, 200} {
+		runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireRepair(c.missWrites(writeCount), 3) })
+	}
+}
+
+func TestIntactReplicaThatIsBehindTheDeduplicationTableRepairsItsPeers(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.missWrites(300)
 		time.Sleep(3 * time.Minute)
-		_, err = c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 0)))
+		_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 0)))
 		knownissue.ExpectFailure(c, err)
 	})
 }

@@ -29,8 +29,8 @@ type PatchRequest struct {
 	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	Start       []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End         []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// The replica must have applied this log index.
-	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// The replica must have applied this number of writes.
+	MinWriteCount uint64 `protobuf:"varint,4,opt,name=min_write_count,json=minWriteCount,proto3" json:"min_write_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,21 +86,22 @@ func (x *PatchRequest) GetEnd() []byte {
 	return nil
 }
 
-func (x *PatchRequest) GetMinIndex() uint64 {
+func (x *PatchRequest) GetMinWriteCount() uint64 {
 	if x != nil {
-		return x.MinIndex
+		return x.MinWriteCount
 	}
 	return 0
 }
 
-// PatchResponse holds exactly the records that [start, end) had after one entry of the log.
+// PatchResponse holds exactly the records that [start, end) had after the first write_count writes.
 // That interval is a part of the requested one. It is empty if the replica can read no part.
 type PatchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Term  uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Start      []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End        []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	WriteCount uint64                 `protobuf:"varint,3,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// See State.HashLastWrites.
+	LastWriteHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=last_write_hashes,json=lastWriteHashes,proto3" json:"last_write_hashes,omitempty"`
 	// In the format of page.AppendRow.
 	Rows          []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -151,18 +152,18 @@ func (x *PatchResponse) GetEnd() []byte {
 	return nil
 }
 
-func (x *PatchResponse) GetIndex() uint64 {
+func (x *PatchResponse) GetWriteCount() uint64 {
 	if x != nil {
-		return x.Index
+		return x.WriteCount
 	}
 	return 0
 }
 
-func (x *PatchResponse) GetTerm() uint64 {
+func (x *PatchResponse) GetLastWriteHashes() []uint64 {
 	if x != nil {
-		return x.Term
+		return x.LastWriteHashes
 	}
-	return 0
+	return nil
 }
 
 func (x *PatchResponse) GetRows() []byte {
@@ -176,17 +177,18 @@ var File_internal_protocol_pb_patch_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_patch_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/pb/patch.proto\x12\x10telwick.internal\"v\n" +
+	" internal/protocol/pb/patch.proto\x12\x10telwick.internal\"\x81\x01\n" +
 	"\fPatchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1b\n" +
-	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"u\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12&\n" +
+	"\x0fmin_write_count\x18\x04 \x01(\x04R\rminWriteCount\"\x98\x01\n" +
 	"\rPatchResponse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1f\n" +
+	"\vwrite_count\x18\x03 \x01(\x04R\n" +
+	"writeCount\x12*\n" +
+	"\x11last_write_hashes\x18\x04 \x03(\x06R\x0flastWriteHashes\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rowsB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (

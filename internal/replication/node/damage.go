@@ -40,6 +40,8 @@ type damageState struct {
 	isRepairing           bool
 	// transferTick is the first tick at which a refusal may transfer the leadership.
 	transferTick uint64
+	// storedState is nil, or the state that the store holds of a corrupt replica. A failed applier has a later, incomplete one.
+	storedState *statemachine.State
 }
 
 // damageRepairer verifies replicas after read errors, and patches their block files. The loop owns it.
@@ -76,7 +78,7 @@ func (d damageRepairer) inheritDamage(right, left *replica) {
 }
 
 func (d damageRepairer) startRepair(r *replica) {
-	if r.damage.isRepairing || !r.isRunning() {
+	if r.damage.isRepairing || !r.isPatchable() {
 		return
 	}
 	r.damage.isRepairing = true
@@ -91,8 +93,8 @@ func (d damageRepairer) startRepair(r *replica) {
 // finishVerification takes the damage that was found after readErr, which may be nil. It reports whether the repair continues.
 func (d damageRepairer) finishVerification(r *replica, found []storage.Damage, readErr error) (continues bool) {
 	state := &r.damage
-	if !r.isRunning() {
-		return false
+	if !r.isRunning() { // A corrupt replica keeps its alarm until it has reopened.
+		return r.isPatchable() && slices.ContainsFunc(found, storage.Damage.IsPatchable)
 	}
 	state.intervals = position.Set{}
 	for _, damage := range found {
@@ -112,7 +114,7 @@ func (d damageRepairer) finishVerification(r *replica, found []storage.Damage, r
 	needsSnapshot := slices.ContainsFunc(found, func(damage storage.Damage) bool { return !damage.IsPatchable() })
 	if readErr != nil && (needsSnapshot || state.unconfirmedErrorCount > maxUnconfirmedErrorCount) {
 		d.loop.lifecycle.markCorrupt(r, readErr)
-		return false
+		return slices.ContainsFunc(found, storage.Damage.IsPatchable)
 	}
 	if len(found) == 0 {
 		d.setAlarm(r, "")

@@ -216,6 +216,7 @@ func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
 	}
 	m.takeOutOfService(r, stateCorrupt, cause.Error())
 	m.loop.damage.storeAlarm(r, fmt.Sprintf("the replica of partition %d has had a read error, and is not verified yet: %v", r.group.PartitionID(), cause))
+	m.loop.damage.startRepair(r)
 }
 
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.

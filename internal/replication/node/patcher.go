@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// patchTimeout covers the transfer of one patch, and the waits of both replicas for the other's log index.
+	// patchTimeout covers the transfer of one patch, and the waits of both replicas for the other's writes.
 	patchTimeout      = 10 * time.Second
 	applyPollInterval = 10 * time.Millisecond
 )
@@ -48,8 +49,8 @@ func (p *patcher) runRound(r *replica) (continues bool) {
 	defer p.slots.Release(1)
 	var view *storage.View
 	var readErr error
-	err := p.waitForIndex(ctx, r, 0, func(committed statemachine.Committed) (err error) {
-		view, _, err = committed.Reader().OpenView(committed.State().Span().Interval)
+	err := p.waitForWrites(ctx, r, 0, func(state *statemachine.State) (err error) {
+		view, err = p.config.Engine.OpenView(state.Span())
 		readErr, r.damage.readErr = r.damage.readErr, nil
 		return err
 	})
@@ -99,9 +100,8 @@ func (p *patcher) patchFirstPart(r *replica, nodeID uint64, damage storage.Damag
 	ctx, cancel := context.WithTimeout(p.executor.ctx, patchTimeout)
 	defer cancel()
 	request := &pb.PatchRequest{PartitionId: r.group.PartitionID(), Start: interval.Start.Encode(), End: interval.End.Encode()}
-	// The damaged file precedes this index.
-	err = p.waitForIndex(ctx, r, 0, func(committed statemachine.Committed) error {
-		request.MinIndex = committed.State().AppliedIndex()
+	err = p.waitForWrites(ctx, r, 0, func(state *statemachine.State) error {
+		request.MinWriteCount = state.CountWritesInFile(damage)
 		return nil
 	})
 	if err != nil {
@@ -114,11 +114,8 @@ func (p *patcher) patchFirstPart(r *replica, nodeID uint64, damage storage.Damag
 	if patched, err = pb.DecodeInterval(response.Start, response.End); err != nil || patched.IsEmpty() {
 		return position.Interval{Start: interval.End, End: interval.End}, err
 	}
-	err = p.waitForIndex(ctx, r, response.Index, func(statemachine.Committed) error {
-		if term, err := r.log.Term(response.Index); err != nil || term != response.Term {
-			return fmt.Errorf("the log lacks the patch's entry %d of term %d", response.Index, response.Term)
-		}
-		return nil
+	err = p.waitForWrites(ctx, r, response.WriteCount, func(state *statemachine.State) error {
+		return state.CheckWritePrefix(response.WriteCount, response.LastWriteHashes)
 	})
 	if err == nil {
 		err = p.config.Engine.Patch(damage, storage.Patch{Interval: patched, Rows: response.Rows})
@@ -130,7 +127,7 @@ func (p *patcher) patchFirstPart(r *replica, nodeID uint64, damage storage.Damag
 	return patched, err
 }
 
-// readPatch needs no read barrier, since the applied entries of any running replica are committed.
+// readPatch needs no read barrier, since the applied entries of any replica are committed.
 func (p *patcher) readPatch(ctx context.Context, request *pb.PatchRequest) (*pb.PatchResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, patchTimeout)
 	defer cancel()
@@ -138,15 +135,20 @@ func (p *patcher) readPatch(ctx context.Context, request *pb.PatchRequest) (*pb.
 	if err != nil || interval.IsEmpty() {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the interval of the patch is empty or invalid: %v", err)
 	}
-	r, err := callReplica(ctx, p.executor, request.PartitionId, func(_ *loop, r *replica, done func(*replica, error)) { done(r, nil) })
-	if err != nil {
-		return nil, err
+	r := queryLoop(p.executor, func(l *loop) *replica { return l.replicas.find(request.PartitionId) })
+	if r == nil {
+		return nil, p.routes.newMissingError(request.PartitionId)
 	}
 	var view *storage.View
 	response := &pb.PatchResponse{}
-	err = p.waitForIndex(ctx, r, request.MinIndex, func(committed statemachine.Committed) (err error) {
-		response.Index, response.Term = committed.State().AppliedIndex(), committed.State().AppliedTerm()
-		view, _, err = committed.Reader().OpenView(interval)
+	err = p.waitForWrites(ctx, r, request.MinWriteCount, func(state *statemachine.State) (err error) {
+		span := state.Span()
+		if !span.Interval.Contains(interval.Start) {
+			return statemachine.ErrNotOwner
+		}
+		span.Interval = span.Interval.Intersect(interval)
+		response.WriteCount, response.LastWriteHashes = state.CountWrites(), state.HashLastWrites()
+		view, err = p.config.Engine.OpenView(span)
 		return err
 	})
 	if err != nil {
@@ -158,31 +160,48 @@ func (p *patcher) readPatch(ctx context.Context, request *pb.PatchRequest) (*pb.
 	return response, err
 }
 
-var errNotApplied = errors.New("the replica has not applied the log index")
+var (
+	errNotApplied = errors.New("the running replica has not applied that many writes")
+	errNotLoaded  = errors.New("the stored state of the corrupt replica is not loaded")
+)
 
-// waitForIndex calls use on the loop once r has applied index, and the store holds every applied entry.
-// It fails if r stops.
-func (p *patcher) waitForIndex(ctx context.Context, r *replica, index uint64, use func(statemachine.Committed) error) error {
+// waitForWrites calls use on the loop, with the state whose records the store holds, once that has writeCount writes.
+// It fails unless r is running or corrupt.
+func (p *patcher) waitForWrites(ctx context.Context, r *replica, writeCount uint64, use func(*statemachine.State) error) error {
+	var loaded storedReplica
 	for {
 		// This call outlasts ctx, so that the caller gets any view that use opens.
 		_, err := callLoop(p.executor.ctx, p.executor, func(l *loop, done func(struct{}, error)) {
 			r.apply.afterCommit(func(committed statemachine.Committed) {
+				state := committed.State()
+				if r.state == stateCorrupt {
+					r.damage.storedState = cmp.Or(r.damage.storedState, loaded.state)
+					state = r.damage.storedState
+				}
 				switch {
-				case !r.isRunning():
+				case !r.isPatchable():
 					done(struct{}{}, l.routes.newMissingError(r.group.PartitionID()))
-				case committed.State().AppliedIndex() < index:
+				case state == nil:
+					done(struct{}{}, errNotLoaded)
+				case state.CountWrites() >= writeCount:
+					done(struct{}{}, use(state))
+				case r.isRunning():
 					done(struct{}{}, errNotApplied)
 				default:
-					done(struct{}{}, use(committed))
+					done(struct{}{}, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica has stopped after %d writes of %d", state.CountWrites(), writeCount))
 				}
 			})
 			l.runEffects(r)
 		})
-		if !errors.Is(err, errNotApplied) {
+		switch {
+		case errors.Is(err, errNotLoaded):
+			if loaded, err = loadStoredReplica(p.config.Engine, r.group.PartitionID()); err != nil {
+				return err
+			}
+		case !errors.Is(err, errNotApplied):
 			return err
-		}
-		if wakeup.Sleep(ctx, applyPollInterval) != nil {
-			return fmt.Errorf("%w %d", err, index)
+		case wakeup.Sleep(ctx, applyPollInterval) != nil:
+			return fmt.Errorf("%w: %d", err, writeCount)
 		}
 	}
 }

@@ -20,7 +20,8 @@ const (
 	stateRunning replicaState = "running"
 	// stateSuspended follows a temporary error while applying. The replica is reopened within seconds.
 	stateSuspended replicaState = "suspended"
-	// stateCorrupt follows any other error while applying, or damage that no patch repairs. The replica waits for a snapshot, and is reopened if none comes.
+	// stateCorrupt follows any other error while applying, or damage that no patch repairs. The replica waits for a snapshot,
+	// and is reopened if none comes. Meanwhile it takes and serves patches, since every peer may be corrupt too.
 	stateCorrupt replicaState = "corrupt"
 	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it. See also isContradicted.
 	stateQuarantined replicaState = "quarantined"
@@ -90,6 +91,9 @@ func (r *replica) setState(next replicaState, tick uint64) {
 }
 
 func (r *replica) isRunning() bool { return r.state == stateRunning }
+
+// isPatchable reports whether the replica may take and serve patches. The readable records of a corrupt one are right.
+func (r *replica) isPatchable() bool { return r.isRunning() || r.state == stateCorrupt }
 
 // isOutOfService reports whether the replica has stopped, and no worker is changing its data.
 func (r *replica) isOutOfService() bool {

@@ -117,6 +117,7 @@ func Load(metadata map[string][]byte) (*State, error) {
 		return nil, fmt.Errorf("decode the holds of partition %d: %w: %w", exported.Partition.PartitionId, storage.ErrCorrupt, err)
 	}
 	s.isDescriptorStored, s.table.isChanged, s.requests, s.holds.stored = true, false, requests, s.GetHolds()
+	s.fileMarks = storage.LoadFileMarks(metadata)
 	return s, nil
 }
 

@@ -147,6 +147,13 @@ func (s *Set) GetLastNumber() uint64 {
 	return s.lastNumber
 }
 
+// ReserveNumber makes the numbers of new files greater than number.
+func (s *Set) ReserveNumber(number uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastNumber = max(s.lastNumber, number)
+}
+
 // CheckExists returns an error that wraps os.ErrNotExist if something else has deleted file.
 func (s *Set) CheckExists(file *File) error {
 	_, err := s.fs.Stat(file.Path())
