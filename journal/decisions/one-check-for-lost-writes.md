@@ -62,6 +62,27 @@ These are cases of the fault model. The scan has seen none of the lost writes, a
 
 The new voter inherits only from the leader. If that has just rebooted, and the move removes the last voter that has not, the scan fails without a loss.
 
+The promotion first recorded that moment only at feature level 2. It now does whenever the new voter's executable supports that level, because release 0.3.0 keeps an unknown field of a member,
+and replicas do not hash their members. The test of level 1 had limited every node, so it failed for the reason of the next section, and would have hidden the fix.
+
+## Nodes of release 0.3.0
+
+Three answers of that release cannot be made safe. It has no uptime to report as a voter, records no moment when it promotes one, and ignores witnesses as a gateway.
+Compare two histories of a partition whose first answer is late:
+
+1. It was slow or had no quorum for 3 s, while its nodes were restarted for the upgrade.
+2. Its nodes were stopped, restored and started.
+
+A voter of 0.3.0 sends the same replies in both, and an upgraded one has an uptime from after the start in both. The first must fail no job, so the second passes.
+
+| Option | Result |
+| --- | --- |
+| Require an upgraded voter as the witness | Tried on real processes. A job beside voters of 0.3.0 that were only paused failed after its timeout of a minute (`TestJobPassesALateFirstAnswerOfVotersOfTheRelease`). An answer is late after 3 s, which a failover after a silent loss may take, and so may the first requests to a large cluster |
+| Add a head that no partition has to each incomplete history, so that a gateway of 0.3.0 refuses it | Not built. A list is incomplete after 2 s, so the same jobs would fail. A history that 0.3.0 both lists and verifies is out of reach anyway |
+| Count an unbroken connection to the voter | Not built. It serves neither a checkpoint nor an HTTP history |
+
+The reader has seen none of the lost writes, and returns what a start after the restore would.
+
 ## Other choices
 
 - **Formats.** A history can go from a new gateway to one of 0.3.0, which refuses anything that it cannot encode again. So witnesses travel as heads with version 0, and in the unused end of the page token.
@@ -81,6 +102,5 @@ The new voter inherits only from the leader. If that has just rebooted, and the 
 ## Costs and limits
 
 - A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
-- Any node is still a witness for a partition with a voter of 0.3.0. That voter reports no uptime, so its restart, which must fail no call of an upgrade, and its restore give the same replies. So it is for a partition that a recovery has just reduced to fewer than three voters.
-- A gateway of 0.3.0 ignores witnesses. While one still runs, it passes an incomplete history of a new gateway unless one of its heads is lost.
+- Any node is still a witness for a partition with a [voter of 0.3.0](#nodes-of-release-030), and for one that a recovery has just reduced to fewer than three voters.
 - An idle node writes one small file every 5 s.

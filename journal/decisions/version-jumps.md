@@ -31,7 +31,8 @@ A lost write's version matches a later one of the same key with a probability of
 ## Feature level 1
 
 Entries from before feature level 2 have no jump, so a recovery or a restore can still reuse their versions. Where a leader of 0.3.0 has written both entries, nothing can prevent that:
-a surviving put may have been acknowledged with its version, and must then keep it.
+a surviving put may have been acknowledged with its version, and must then keep it. A cluster of 0.3.0 whose disks are all restored is also in a state that it has been in before, and its code gives the next write the same version again.
+Raising the level later cannot take back either version, since clients hold both. So this stays a known issue for as long as a cluster can run at level 1.
 
 A leader of this release could jump at level 1 too. Release 0.3.0 validates ordinals when it receives a request, and not when it applies one, so a put with a false condition and a random ordinal
 would raise every replica's counter alike. That is from reading, and was not built:

@@ -105,12 +105,14 @@ func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *test
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}))
 }
 
-func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel1(t *testing.T) {
-	holdLevel := func(config *server.Config) {
-		if config.Listen == "n11:7400" {
-			limitToLevel1(config)
-		}
+// holdLevel keeps the cluster of runAcrossPartialRestore at feature level 1, by a node without a replica of the restored partition.
+func holdLevel(config *server.Config) {
+	if config.Listen == "n11:7400" {
+		limitToLevel1(config)
 	}
+}
+
+func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel1(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, holdLevel))
 	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}, holdLevel))
 }
@@ -132,7 +134,8 @@ func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
 }
 
 func TestVoterThatIsAddedAtFeatureLevel1AfterARestoreIsNoWitness(t *testing.T) {
-	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}, limitToLevel1)))
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}, holdLevel))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}, holdLevel))
 }
 
 // The leader, which has not rebooted, is the only witness until it is replaced.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -229,4 +230,32 @@ func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(
 	require.NoError(t, err)
 	require.NotEmpty(t, lostPositions)
 	require.Empty(t, slices.DeleteFunc(lostPositions, position.NewSet(intervals...).Contains), "positions of lost records outside %v", intervals)
+}
+
+// A voter of the release reports no uptime. If the job required one, every late first answer would fail it during an upgrade.
+func TestJobPassesALateFirstAnswerOfVotersOfTheRelease(t *testing.T) {
+	t.Parallel()
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1})
+	released.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
+	var voters []*localcluster.Node
+	partition := cluster.LocatePartition(t, "key")
+	for nodeID, node := range cluster.MapNodes(t) {
+		if slices.Contains(partition.Replicas, nodeID) {
+			voters = append(voters, node)
+		} else {
+			require.NoError(t, node.Terminate())
+			startNode(t, node, current)
+		}
+	}
+	store := cluster.NewInternalClient(t)
+	_, err := store.FetchWatermarks(t.Context(), position.All())
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(voters[0].Pause(), voters[1].Pause()))
+	monitor := continuity.Start(t.Context(), store, continuity.Options{Interval: position.All()})
+	defer monitor.Stop()
+	monitor.MarkUsed(position.All())
+	time.Sleep(2 * watermark.InitialTimeout)
+	require.NoError(t, errors.Join(voters[0].Resume(), voters[1].Resume()))
+	require.NoError(t, monitor.Check(t.Context()))
 }

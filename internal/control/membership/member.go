@@ -259,6 +259,11 @@ func (m *Member) IsReporting() bool { return m.reporter.IsReporting() }
 // IsLost reports whether a node was declared lost, or IsEvicted.
 func (m *Member) IsLost(nodeID uint64) bool { return m.gossiper.isLost(nodeID) }
 
+// GetSupportedFeatureLevel returns the level that the directory lists for a node's executable, or 0.
+func (m *Member) GetSupportedFeatureLevel(nodeID uint64) feature.Level {
+	return feature.Level(m.relay.Table.GetNode(nodeID).GetSupportedFeatureLevel())
+}
+
 // IsEvicted reports whether an operator has accepted the loss of whatever only that node holds.
 // The node is never admitted again.
 func (m *Member) IsEvicted(nodeID uint64) bool {

@@ -40,6 +40,7 @@ var stages = []stage{stageReceive, stageAdvance, stageSync, stageApply, stageLog
 type testNode struct {
 	cluster      *testCluster
 	environment  group.Environment
+	logOptions   raftlog.Options
 	log          *raftlog.Log
 	engine       *storage.Engine
 	replicas     []*testReplica
@@ -79,7 +80,8 @@ func newTestNode(c *testCluster, nodeID uint64, logCacheSize int64) *testNode {
 		Lineage: newLineage(nodeID),
 	}
 	var err error
-	n.log, err = raftlog.Open(raftlog.Options{FS: vfs.NewMem(), Directory: "log", CacheSize: logCacheSize})
+	n.logOptions = raftlog.Options{FS: vfs.NewMem(), Directory: "log", CacheSize: logCacheSize}
+	n.log, err = raftlog.Open(n.logOptions)
 	require.NoError(c.t, err)
 	n.engine, err = storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "store", MemorySize: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(c.t, err)
@@ -102,6 +104,8 @@ func (n *testNode) CountSilentTicks(nodeID uint64) uint64 {
 func (n *testNode) IsProbed(uint64) bool { return false }
 
 func (n *testNode) IsLost(uint64) bool { return false }
+
+func (n *testNode) GetSupportedFeatureLevel(uint64) feature.Level { return n.environment.FeatureLevel }
 
 func (n *testNode) ListKnownRoutes(*pb.Descriptor) []*pb.Route { return nil }
 

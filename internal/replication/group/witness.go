@@ -25,9 +25,10 @@ func (g *Group) MeasureWitnessedTime(now time.Time) time.Duration {
 }
 
 // hasWitnessBound reports whether the leader can promote added, and otherwise asks that replica for its bound.
+// A node of release 0.3.0 has none, and keeps those of other members as unknown fields.
 func (g *Group) hasWitnessBound(added *pb.Member) bool {
 	bound := &g.move.witnessBound
-	if bound.isKnown || g.environment.FeatureLevel < feature.Level2 {
+	if bound.isKnown || max(g.environment.FeatureLevel, g.environment.Directory.GetSupportedFeatureLevel(added.NodeId)) < feature.Level2 {
 		return true
 	}
 	if g.environment.Tick >= bound.requestTick {

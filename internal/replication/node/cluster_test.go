@@ -115,6 +115,8 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 	return isLost
 }
 
+func (c *testCluster) GetSupportedFeatureLevel(uint64) feature.Level { return feature.Newest }
+
 func (c *testCluster) MayServe() bool { return true }
 
 func (c *testCluster) IsEvicted(nodeID uint64) bool {

@@ -38,6 +38,8 @@ type Cluster interface {
 	FindAddress(nodeID uint64) (string, bool)
 	// IsLost reports whether the node's disk is known never to return.
 	IsLost(nodeID uint64) bool
+	// GetSupportedFeatureLevel returns the newest level of the node's executable, or 0 if it is unknown.
+	GetSupportedFeatureLevel(nodeID uint64) feature.Level
 	// IsEvicted reports whether a recovery has continued without the node.
 	IsEvicted(nodeID uint64) bool
 	// MayServe is false while the node may have missed a recovery of its partitions.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/position"
@@ -51,6 +52,11 @@ func (t *routeTable) publishLeader(g *group.Group) {
 
 // IsLost implements group.Directory.
 func (t *routeTable) IsLost(nodeID uint64) bool { return t.cluster.IsLost(nodeID) }
+
+// GetSupportedFeatureLevel implements group.Directory.
+func (t *routeTable) GetSupportedFeatureLevel(nodeID uint64) feature.Level {
+	return t.cluster.GetSupportedFeatureLevel(nodeID)
+}
 
 // ListKnownRoutes implements group.Directory.
 func (t *routeTable) ListKnownRoutes(descriptor *pb.Descriptor) []*pb.Route {
