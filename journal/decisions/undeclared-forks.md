@@ -46,7 +46,38 @@ A mismatch within the sender's own term drops the append instead of stopping the
 
 The first version compared none of an append's entries if the leader lacked the checksum of a committed previous entry, as after its restart. The resumed leader then kept its entry and acknowledged the write (`TestResumedLeaderTakesTheEntriesOfASuccessorThatLacksThePreviousChecksum`).
 
-Two gaps remain. The log does not store the checksum of its last discarded entry, so a follower that has restarted cannot compare that one. And a scan's head has only a branch and a version, which both histories share.
+### The checksum of a discarded entry
+
+The log did not store the checksum of its last discarded entry. An idle follower soon discards every entry, so after a restart it could compare none, and the replicas differed silently.
+
+| Option | Result |
+| --- | --- |
+| The applied state has the checksum of its last entry | It also travels in snapshots. But it does not help a leader whose log starts before its applied entry, and release 0.3.0 would keep the unknown field while it applies more |
+| A new kind of log record | Needs feature level 2 |
+| **An empty append after each record of the base, with the checksum in its unused term** | Chosen. Release 0.3.0 ignores the field, and its own record of the base voids the value |
+
+### What remains
+
+A head has only a branch and a version, which both histories share. So a scan misses the loss, and so does the comparison with a snapshot's header. A snapshot also brings no checksum of its last entry.
+A design can close this, so it is a known issue and no case of the fault model. These were only reasoned about:
+
+| Option | Why it was not built |
+| --- | --- |
+| A head names the content of its last write | The partition must keep a digest for each entry that a leader had not seen committed, and clients of 0.3.0 take each new branch ID for a new leader |
+| A leader that is elected again starts a new branch before its uncommitted entries | The entry that says so is applied after them. A follower between the two has a valid head that looks lost, which would stop the partition |
+| A leader that loses its quorum drops its uncommitted entries | It must also withhold them from new connections, changes every network fault, and misses a restart |
+
+### A wrong entry is no fork
+
+The checksums also differ if a memory error has changed one copy of an entry. A reproduction that flips bits in a log, and that release 0.3.0 passes, showed the cost: the follower dropped every append of that term,
+so no check could reach it, and the next election stopped the partition as a fork.
+
+A leader that has resumed alone commits nothing in its term. So a follower now accepts an append if its sender has committed the differing entry in its own term, and has the replicas compared at once.
+The follower cannot simply rebuild itself: if the leader has the wrong copy, both followers would. The check also records the difference for running jobs, and quarantines the minority.
+That covers a quorum that resumes together with its connections, too, whose third replica used to wait without a report.
+
+If the leader changes first, the replica holds a committed entry that a later leader lacks, exactly as the returning node of a fork does. The partition then stops, which is a known issue.
+A checksum by the proposer inside each entry would tell the two apart, at the cost of one more pass over every write.
 
 ## Stopping
 

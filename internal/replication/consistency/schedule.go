@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 const (
-	pollInterval = 5 * time.Second
+	pollInterval          = 5 * time.Second
+	requestedCheckTimeout = 10 * time.Minute
 	// The first retry of a check waits for this fraction of the interval, and each further one twice as long as the last.
 	retryDelayDivisor = 256
 	// phaseMultiplier is 2^64 divided by the golden ratio, which spreads consecutive partition IDs evenly.
@@ -70,8 +73,8 @@ func (s *checkSchedule) recordAttempt(startTime time.Time, interval time.Duratio
 }
 
 // RunBackgroundChecks checks each partition that this node leads once in each of its periods, one at
-// a time and the oldest first. It returns when ctx ends.
-func (c *Checker) RunBackgroundChecks(ctx context.Context) {
+// a time and the oldest first. It also has the leader check each partition whose ID arrives on requests. It returns when ctx ends.
+func (c *Checker) RunBackgroundChecks(ctx context.Context, requests <-chan uint64) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	schedules := map[uint64]*checkSchedule{}
@@ -79,6 +82,9 @@ func (c *Checker) RunBackgroundChecks(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case partitionID := <-requests:
+			c.requestCheck(ctx, partitionID)
+			continue
 		case <-ticker.C:
 		}
 		partitions, previous := c.Replicas.ListLedPartitions(), schedules
@@ -92,6 +98,15 @@ func (c *Checker) RunBackgroundChecks(ctx context.Context) {
 			schedule.LedPartition, schedules[partition.ID] = partition, schedule
 			c.checkIfDue(ctx, schedule)
 		}
+	}
+}
+
+func (c *Checker) requestCheck(ctx context.Context, partitionID uint64) {
+	c.Logger.Error("a committed log entry differs from the leader's; comparing the replicas", "partition", partitionID)
+	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout)
+	defer cancel()
+	if _, err := rpc.CallLeader(ctx, c.Router, partitionID, wire.MethodCheck, &pb.PartitionRequest{PartitionId: partitionID}); err != nil {
+		c.Logger.Error("the comparison failed; run `telwick cluster check`", "partition", partitionID, "error", err)
 	}
 }
 

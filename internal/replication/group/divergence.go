@@ -34,11 +34,16 @@ func (g *Group) resolveDivergence(message *raftpb.Message) bool {
 	if index == 0 {
 		return true
 	}
+	isOfSendersTerm := g.log.hasEntry(fence.EntryID{Term: message.GetTerm(), Index: index})
 	switch status := g.raft.BasicStatus(); {
 	case message.GetTerm() < status.GetTerm():
 		return true
-	case g.log.hasEntry(fence.EntryID{Term: message.GetTerm(), Index: index}):
-		// The sender is the resumed leader, and this replica's entry may have been acknowledged. The sender's term ends soon.
+	case isOfSendersTerm && index <= message.GetCommit() && message.GetRejectHint() != checksumAbsent:
+		// A leader that has resumed alone commits nothing in its term; see resumeGuard. So either copy may be damaged, and this term goes on.
+		g.effects.addEvent(EntryDiffers)
+		return true
+	case isOfSendersTerm:
+		// The sender may be the resumed leader, whose term ends soon, and this replica's entry may have been acknowledged.
 		return false
 	case index <= status.GetCommit():
 		g.effects.addEvent(ForkDetected)

@@ -90,6 +90,8 @@ const (
 	FollowerRegressed Notice = "follower regressed"
 	PromotionProposed Notice = "promotion proposed"
 	RollbackProposed  Notice = "rollback proposed"
+	// EntryDiffers requires the caller to have the replicas compared: this one and its leader hold different copies of a committed entry.
+	EntryDiffers Notice = "entry differs"
 	// ForkDetected requires the caller to stop the replica until a recovery, and to call AnnounceFork.
 	ForkDetected Notice = "fork detected"
 )

@@ -10,8 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/test/knownissue"
 )
@@ -107,12 +109,64 @@ func TestForkIsDetectedIfTheReturningNodeHasDiscardedItsLastEntry(t *testing.T) 
 	c.runLines("write node=1 keys=(resumed)", "tick count=20")
 	returning := c.getNode(2)
 	returning.isCrashed = false
+	returning.restartAfterTruncation()
+	require.Contains(t, c.runLine("tick count=20"), "n2 "+string(group.ForkDetected))
+}
+
+func TestForkIsDetectedIfTheReturningNodeHasItsLastEntryFromASnapshot(t *testing.T) {
+	c := returnToOneFollower(t, 1)
+	c.runLines("write node=1 keys=(resumed)", "tick count=20")
+	returning := c.getNode(2)
+	returning.isCrashed = false
 	returning.restartWithoutEntries()
 	var violation error
 	if !strings.Contains(c.runLine("tick count=20"), string(group.ForkDetected)) {
 		violation = errors.New("node 2 continues with a write that the others lack")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+// A scan presents a head to the history, and a replica compares its own with that of a snapshot.
+func TestHistoryOfAResumedLeaderLacksTheHeadOfALostWrite(t *testing.T) {
+	c, image := startFromImage(t, 0), startFromImage(t, 0)
+	c.runLines("write node=1 keys=(first)", "tick count=2")
+	image.runLines("write node=1 keys=(first)", "tick count=2")
+	c.runLines("pause node=3 stage=receive", "write node=1 keys=(lost)", "tick count=2", "crash node=2", "drop node=3", "resume node=3")
+	c.nodes[0], image.nodes[0].cluster = image.nodes[0], c
+	c.runLines("suspect nodes=(1) peer=3", "trust nodes=(1) peer=3")
+	require.Contains(t, c.runLines("write node=1 keys=(resumed)", "tick count=20"), "write resumed: ok")
+	committed, isCommitted, err := c.getNode(1).findReplica(firstPartitionID).applier.TryCommit()
+	require.NoError(t, err)
+	require.True(t, isCommitted)
+	var violation error
+	if !c.getNode(2).findReplica(firstPartitionID).applier.HasWritesAbsentFrom(committed.State()) {
+		violation = errors.New("the history of node 1 contains the head of the lost write")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+// restartAfterTruncation writes to another group until the log has discarded every entry of the first partition, and reopens it.
+func (n *testNode) restartAfterTruncation() {
+	t, r := n.cluster.t, n.findReplica(firstPartitionID)
+	reopenLog := func() {
+		require.NoError(t, errors.Join(n.log.Sync(), n.log.Close()))
+		var err error
+		n.log, err = raftlog.Open(n.logOptions)
+		require.NoError(t, err)
+	}
+	n.logOptions.RetainedSize = 64 << 10
+	reopenLog()
+	log, other := n.log.OpenGroup(raftlog.GroupID{PartitionID: firstPartitionID, ReplicaID: r.ReplicaID()}), n.log.OpenGroup(raftlog.GroupID{})
+	log.SetDurableApplied(r.AppliedIndex())
+	for index := uint64(1); log.GetStoredBaseIndex() < r.AppliedIndex(); index++ {
+		require.Less(t, index, uint64(10_000), "the log discards no entry")
+		other.Append(nil, []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: make([]byte, 16<<10)}})
+		other.SetDurableApplied(index)
+		require.NoError(t, n.log.Sync())
+		n.log.ReclaimApplied()
+	}
+	reopenLog()
+	n.restartReplica()
 }
 
 // restartReplica replaces the group of the first partition by one that has only its log and its applied state.
@@ -182,4 +236,43 @@ func TestLeaderKeepsItsTermIfOneFollowerReconnects(t *testing.T) {
 	output := c.runLines("suspect nodes=(1) peer=3", "write node=1 keys=(a)", "trust nodes=(1) peer=3", "tick", "crash node=2", "write node=1 keys=(b)", "tick count=30")
 	require.NotContains(t, output, "leader changed")
 	require.Contains(t, output, "write b: ok")
+}
+
+// flipLastEntry changes a key in the last entry of the log, which keeps a valid checksum, as after a memory error.
+func (n *testNode) flipLastEntry() {
+	log := n.findReplica(firstPartitionID).log
+	lastIndex, _ := log.LastIndex()
+	entries, err := log.Entries(lastIndex, lastIndex+1, math.MaxUint64)
+	require.NoError(n.cluster.t, err)
+	flipped := proto.CloneOf(entries[0])
+	flipped.Data = bytes.Replace(flipped.Data, []byte("photo"), []byte("phot0"), 1)
+	require.True(n.cluster.t, log.HasDifferentData(flipped))
+	log.Append(nil, []*raftpb.Entry{flipped})
+}
+
+// A check finds such a replica. If it dropped the appends, it would stop its partition at the next election.
+func TestReplicaWithAWrongEntryOfTheCurrentTermContinues(t *testing.T) {
+	for _, wrongID := range []uint64{1, 2} {
+		c := startFromImage(t, 0)
+		c.runLines("write node=1 keys=(photo)", "tick count=2")
+		c.getNode(wrongID).flipLastEntry()
+		output := c.runLines("write node=1 keys=(next)", "tick count=5")
+		require.Contains(t, output, "write next: ok")
+		require.Contains(t, output, "n2 "+string(group.EntryDiffers))
+		require.NotContains(t, c.runLines("transfer node=1 to=3", "tick count=20"), group.ForkDetected)
+		for _, nodeID := range []uint64{1, 2} {
+			require.Equal(t, c.getNode(3).findReplica(firstPartitionID).AppliedIndex(), c.getNode(nodeID).findReplica(firstPartitionID).AppliedIndex())
+		}
+	}
+}
+
+func TestWrongLastEntryOfAnEarlierTermStopsNoPartition(t *testing.T) {
+	c := startFromImage(t, 0)
+	c.runLines("write node=1 keys=(photo)", "tick count=2")
+	c.getNode(2).flipLastEntry()
+	var violation error
+	if strings.Contains(c.runLines("transfer node=1 to=3", "tick count=20"), string(group.ForkDetected)) {
+		violation = errors.New("one replica with a wrong entry is reported as a fork")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -160,7 +160,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { n.metrics.recentWrites.run(n.executor.ctx, n.metrics.writeSeconds) })
-	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx) })
+	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx, n.checkRequests) })
 
 	n.transport.Register(server)
 	n.service.register(server)

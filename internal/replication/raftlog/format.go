@@ -85,7 +85,8 @@ func decodeBatch(data []byte, marker uint64) (decodedBatch, bool) {
 type recordKind uint64
 
 const (
-	// kindAppend replaces the entries after index with its own.
+	// kindAppend replaces the entries after index with its own. Its logTerm, which release 0.3.0 ignores,
+	// is 0, or baseChecksumFlag and the checksum of the entry that the last kindReset or kindTruncate names.
 	kindAppend recordKind = iota + 1
 	// kindReset replaces all entries with its own, which follow (index, logTerm).
 	kindReset
@@ -96,6 +97,8 @@ const (
 	// kindRelease belongs to no group: log files with a sequence below index are no longer needed.
 	kindRelease
 )
+
+const baseChecksumFlag = 1 << 32
 
 type hardState struct{ term, vote, commit, completeSequence uint64 }
 

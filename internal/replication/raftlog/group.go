@@ -20,7 +20,7 @@ type Group struct {
 	state hardState
 	// baseIndex and baseTerm describe the entry before the first.
 	baseIndex, baseTerm uint64
-	// baseChecksum is not stored, so it is valid only if hasBaseChecksum.
+	// baseChecksum is valid only if hasBaseChecksum.
 	baseChecksum    uint32
 	hasBaseChecksum bool
 	// baseSequence is the log file with the newest record of the base, or 0 if none is stored.
@@ -60,7 +60,7 @@ func (g *Group) Term(index uint64) (uint64, error) {
 }
 
 // GetChecksum returns the checksum of the entry at index, without I/O. isKnown is false if the log lacks that
-// entry, or it has another term. The entry before the first has none after a Reset or a restart.
+// entry, or it has another term. The entry before the first has none after a Reset, or if release 0.3.0 has discarded it.
 func (g *Group) GetChecksum(index, term uint64) (checksum uint32, isKnown bool) {
 	switch ownTerm, err := g.Term(index); {
 	case err != nil || ownTerm != term:
@@ -212,6 +212,9 @@ func (g *Group) writeBase(kind recordKind, entries []*raftpb.Entry) {
 	term, _ := g.Term(index) // The base always has a term.
 	g.writeRecord(record{kind: kind, index: index, logTerm: term}, entries)
 	g.baseSequence = g.log.getLastFile().sequence
+	if checksum, isKnown := g.GetChecksum(index, term); isKnown {
+		g.writeRecord(record{kind: kindAppend, index: g.getLastIndex(), logTerm: baseChecksumFlag | uint64(checksum)}, nil)
+	}
 }
 
 // writeRecord buffers r for this group, and adds entries to the index and the cache.

@@ -58,7 +58,12 @@ func (m modelGroup) compare(group *Group) error {
 	}
 	expectedTerm := m.baseTerm
 	if first > m.baseIndex+1 {
-		expectedTerm = m.entries[first-m.baseIndex-2].GetTerm()
+		base := m.entries[first-m.baseIndex-2]
+		if expectedTerm = base.GetTerm(); group.HasDifferentData(base) {
+			return fmt.Errorf("the checksum of base entry %d differs", base.GetIndex())
+		}
+	} else if _, isKnown := group.GetChecksum(m.baseIndex, m.baseTerm); isKnown {
+		return fmt.Errorf("base entry %d has a checksum after a Reset", m.baseIndex)
 	}
 	if term, err := group.Term(first - 1); err != nil || term != expectedTerm {
 		return errors.Join(fmt.Errorf("base term: actual %d, expected %d", term, expectedTerm), err)

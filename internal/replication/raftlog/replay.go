@@ -209,7 +209,9 @@ func (r *logReplay) replayBatch(sequence uint64, decoder recordDecoder) error {
 func (g *replayedGroup) replay(sequence uint64, change record, entries []location) {
 	g.state = change.state
 	if change.kind != kindAppend {
-		g.baseIndex, g.baseTerm, g.baseSequence = change.index, change.logTerm, sequence
+		g.baseIndex, g.baseTerm, g.baseSequence, g.hasBaseChecksum = change.index, change.logTerm, sequence, false
+	} else if change.logTerm&baseChecksumFlag != 0 {
+		g.baseChecksum, g.hasBaseChecksum = uint32(change.logTerm), true
 	}
 	count := uint64(len(g.locations))
 	switch {
