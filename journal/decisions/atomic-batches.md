@@ -57,6 +57,15 @@ Even at the lowest admission rate, 62% of a node's CPU went to decoding the whol
 `Commit` shares no request with other callers. The leader's entries batch them well enough that a merging `Add` call was not needed.
 On an idle 32-core EPYC guest, its adds were as fast as merged puts of distinct keys: 24 to 26 thousand a second against 22 to 24. So were those through gateways, on 4 CPUs.
 
+Through gateways, the counter is bound by the gateway's CPU for each call. Profiles showed two avoidable parts. These are five alternating runs of 50,000 adds on 4 vCPUs of a busy machine, where the unchanged Go path varied from 61 to 82 µs:
+
+| Interface | Cause | Change | Server µs an add, before | After |
+| --- | --- | --- | --- | --- |
+| HTTP | Each body got a new read buffer of 16 KiB, whose first use took 14% of the profile | A pool | 201, 202, 204, 187, 194 | 181, 175, 179, 166, 159 |
+| gRPC | The stack of each call's goroutine grew twice, with many frames: 14% | It grows once, at the start: 5% | 169, 164, 149, 165, 128 | 165, 131, 143, 148, 138 |
+
+gRPC's `NumStreamWorkers` was not tried: it keeps idle goroutines on every node, and a scan would occupy one.
+
 ## Cost for plain puts
 
 `5a32ddf0` without and with only this work, alternately, on that guest. Every difference lies within the spread of the runs.

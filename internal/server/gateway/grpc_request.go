@@ -23,6 +23,7 @@ import (
 // boundRequestMemory makes handler wait for the memory of its request before it receives it.
 func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler, memory *budget, maxDecompressedSize int) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		growStack(0)
 		if err := g.grpcCalls.acquire(); err != nil {
 			return nil, convertToGRPCError(err)
 		}
@@ -62,6 +63,15 @@ func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler, memory *budget,
 			return nil
 		}, interceptor)
 	}
+}
+
+// growStack gives the new goroutine of a call the 16 KiB that a write needs, while it has few frames to copy. Otherwise
+// the stack grows twice, deep in the decoder and the client. index keeps the compiler from removing the frame.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [8 << 10]byte
+	return frame[index]
 }
 
 var errIncompleteMessage = newInvalidError("the call ended without a complete request message")

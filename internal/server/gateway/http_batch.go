@@ -65,7 +65,9 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
 // and stops at the limits on their number and size.
 func decodeBatch(body io.Reader) (batch batchRequest, err error) {
-	text := &mutationTextReader{source: skipByteOrderMark(body)}
+	reader := openJSONBody(body)
+	defer closeJSONBody(reader)
+	text := &mutationTextReader{source: reader}
 	decoder := jsontext.NewDecoder(text, batchOptions)
 	_, err = expectToken(decoder, jsontext.BeginObject)
 	for hasMutations := false; err == nil && (!hasMutations || decoder.PeekKind() != '}'); {

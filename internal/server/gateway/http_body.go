@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -69,11 +70,19 @@ func discardBody(request *http.Request) {
 	}
 }
 
-// skipByteOrderMark returns a buffered reader of a JSON body.
-func skipByteOrderMark(body io.Reader) io.Reader {
-	reader := bufio.NewReaderSize(body, batchReadSize)
+var jsonBodyReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, batchReadSize) }}
+
+// openJSONBody returns a buffered reader without a byte-order mark. The caller passes it to closeJSONBody.
+func openJSONBody(body io.Reader) *bufio.Reader {
+	reader := jsonBodyReaders.Get().(*bufio.Reader)
+	reader.Reset(body)
 	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
 		_, _ = reader.Discard(len(prefix))
 	}
 	return reader
+}
+
+func closeJSONBody(reader *bufio.Reader) {
+	reader.Reset(nil)
+	jsonBodyReaders.Put(reader)
 }

@@ -14,7 +14,9 @@ import (
 
 // decodeListBody decodes body into object, whose one required member is list. An error names expectedForm.
 func decodeListBody[Element any](body io.Reader, object any, list *[]Element, expectedForm string) error {
-	err := json.UnmarshalRead(skipByteOrderMark(body), object, batchOptions)
+	reader := openJSONBody(body)
+	defer closeJSONBody(reader)
+	err := json.UnmarshalRead(reader, object, batchOptions)
 	if err == nil && *list == nil {
 		err = errors.New("the list is missing")
 	}

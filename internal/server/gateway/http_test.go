@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/json"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -64,6 +65,18 @@ func TestBatchDecoderAdmitsLargestMutationsWithEscapes(t *testing.T) {
 	batch, err := decodeBatch(strings.NewReader(`{"mutations": [` + strings.Repeat(mutation+",", 4) + mutation + "]}"))
 	require.NoError(t, err)
 	require.Len(t, batch.mutations, 5)
+}
+
+func TestSmallBatchAllocatesNoReadBuffer(t *testing.T) {
+	const batchCount = 1000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range batchCount {
+		_, err := decodeBatch(strings.NewReader(`{"mutations": [{"key": "YQ==", "add": "1"}]}`))
+		require.NoError(t, err)
+	}
+	runtime.ReadMemStats(&after)
+	require.Less(t, int(after.TotalAlloc-before.TotalAlloc)/batchCount, batchReadSize)
 }
 
 func TestErrorsQuoteOnlyTheStartOfLongInput(t *testing.T) {
