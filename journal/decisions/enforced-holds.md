@@ -34,7 +34,17 @@ It now is one flat filter of whole keys for each replica. These are the servers'
 | Of tags, in each chunk | 1.17 | 1.34 | 2.34 |
 | Of keys, flat | 1.04 | 1.11 | 1.29 |
 
-Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](#measurements-legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05. The profile does not explain that excess.
+Those runs were noisy: the load average was 17 to 50. In a profile of the batches, the check took 78 of 7,821 samples. [On 32 vCPUs](#measurements-legal-holds), the medians were 0.96, 1.13 and 1.17, so the last two miss the target of 1.05.
+
+Profiles of both clusters, 24 s on each node of a busy machine, show two costs between held keys. Those runs had ratios of 1.04 and 1.02.
+
+| Share of the servers' CPU | 64 callers | Batches |
+| --- | --- | --- |
+| The check, mostly the cache miss on the filter's word | 1.0% | 2.2% |
+| Pebble's compactions, with and without holds | 2.8%, 1.4% | 8.4%, 7.1% |
+
+The chunks lie between metadata that every flush changes, so compactions probably rewrite them. Giving them their own key range would change the stored format for about 1.4%, and was not done.
+Together that is under 4%. The rest of the earlier excess did not appear again. The benchmark compares two different clusters, and its ratios for tags without holds, where the filter does the same work, range from 0.84 to 1.32.
 
 ## Jobs
 

@@ -33,7 +33,16 @@ A range tombstone would be immediate, but bypasses holds, change scans and the l
 The first version called `Batch`, and took 9.8 s for 600,001 keys on an idle cluster, but 2.7 s beside users. A page of photo records has under 128 KiB of keys,
 so its batch counted as a user's write, and the leader slowed the larger batches for it. With every batch as bulk work, two runs took 5.6 and 5.7 s, and 2.3 and 3.2 s beside users.
 Those runs were on 4 shared Xeon vCPUs. On [a machine with slower writes](#measurements-the-photo-service), where users' p99 is near the target without any other work, one of three deletions beside them took 23 s.
-At the least rate of bulk work, 2 MiB/s, the 23 MB of keys would take 11 s (calculated). The store's backlog from the preceding load lowers that rate, and may be the cause. That was not examined, nor why the idle case takes 6 s.
+
+Timing each page showed that the admission rate of bulk work alone decides. The scan took under 0.1 s in all. A delete counts as about 160 bytes, of which its key is a quarter.
+
+| Rate | Keys a second | When |
+| --- | --- | --- |
+| The least, 2 MiB/s | 12,000 to 14,000 | Throughout a run beside users on a busy machine: 47 s, at a users' p99 of 9.8 ms. Over 1% of their writes took 7 ms at the leader |
+| The initial one, 8 MiB/s | 49,000 | For 5 s after the last small write. The "idle" case directly follows its load, which is why it takes 6 s |
+| None | 280,000 | After that |
+
+So the 15 s need users' writes to have latency to spare. The rate was left as it is, because a higher floor would spend the 10 ms of every user on one deletion.
 
 ## A start key
 
