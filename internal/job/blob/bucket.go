@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -90,8 +91,11 @@ func (b *bucket) downloadFrom(ctx context.Context, name string, offset int64, fi
 		request.Range = new(fmt.Sprintf("bytes=%d-", offset))
 	}
 	object, err := b.client.GetObject(ctx, request)
+	if isUnconfirmedAbsence(err) {
+		err = cmp.Or(b.confirmAbsence(ctx, name), err)
+	}
 	if err != nil {
-		return 0, b.retrier.checkAbsence(err)
+		return 0, err
 	}
 	defer object.Body.Close()
 	if object.ContentRange == nil { // A server may ignore the range.
@@ -130,10 +134,7 @@ func (b *bucket) listEntries(ctx context.Context, prefix string) (sizes map[stri
 func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3.ListObjectsV2Output)) error {
 	request := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(prefix), Delimiter: new("/")}
 	for {
-		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) {
-			page, err := b.fetchListingPage(ctx, request)
-			return page, b.retrier.checkAbsence(err)
-		})
+		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) { return b.fetchListingPage(ctx, request) })
 		if err != nil {
 			return err
 		}
@@ -149,6 +150,9 @@ func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3
 func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
 	var body bytes.Buffer
 	page, err := b.client.ListObjectsV2(ctx, request, copyResponseBody(&body))
+	if isUnconfirmedAbsence(err) {
+		return nil, fmt.Errorf("status 404 for a listing, without the error code NoSuchBucket; check the endpoint: %s", err.Error())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +190,7 @@ func copyResponseBody(body *bytes.Buffer) func(*s3.Options) {
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	_, err := sendRequest(ctx, b, name, func() (*s3.DeleteObjectOutput, error) {
 		output, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.getKey(name)})
-		if classifyError(err) == classNotFound && !hasAbsenceCode(err) {
+		if isUnconfirmedAbsence(err) {
 			err = b.confirmAbsence(ctx, name)
 		}
 		return output, err

@@ -109,8 +109,6 @@ type retrier struct {
 	timeout               time.Duration
 	invalidateCredentials func()
 	hasSucceeded          atomic.Bool
-	// hasSeenNoSuchKey shows that the server reports an absent object with that error code.
-	hasSeenNoSuchKey atomic.Bool
 
 	mutex sync.Mutex
 	// outageStartTime is the first failure since the last success of any request, or zero. It keeps
@@ -171,24 +169,10 @@ func (r *retrier) run(ctx context.Context, attempt func() error) error {
 	}
 }
 
-// checkAbsence makes the 404 of a download or a listing temporary if it has no error code of S3 although the server sends those. It is then a gateway's.
-func (r *retrier) checkAbsence(err error) error {
+// isUnconfirmedAbsence reports a 404 without an error code with which S3 reports an absent object or bucket. It may be a gateway's.
+func isUnconfirmedAbsence(err error) bool {
 	apiErr, hasCode := errors.AsType[smithy.APIError](err)
-	switch {
-	case classifyError(err) != classNotFound:
-	case hasCode && apiErr.ErrorCode() == "NoSuchKey":
-		r.hasSeenNoSuchKey.Store(true)
-	case hasAbsenceCode(err):
-	case r.hasSeenNoSuchKey.Load():
-		return fmt.Errorf("status 404 without the error code NoSuchKey: %s", err.Error())
-	}
-	return err
-}
-
-// hasAbsenceCode reports whether err has an error code with which S3 reports an absent object or bucket.
-func hasAbsenceCode(err error) bool {
-	apiErr, hasCode := errors.AsType[smithy.APIError](err)
-	return hasCode && (apiErr.ErrorCode() == "NoSuchKey" || apiErr.ErrorCode() == "NoSuchBucket")
+	return classifyError(err) == classNotFound && (!hasCode || (apiErr.ErrorCode() != "NoSuchKey" && apiErr.ErrorCode() != "NoSuchBucket"))
 }
 
 func (r *retrier) recordProgress() {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestNotFoundOfAGatewayIsRetried(t *testing.T) {
@@ -31,11 +30,11 @@ func TestNotFoundOfAGatewayIsRetried(t *testing.T) {
 			serve(response, request)
 		}
 	})
-	for _, count := range []int64{1, 0} { // A server may never send an error code.
+	for count, expectedRequestCount := range map[int64]int64{0: 1, 1: 2} { // A server may never send an error code. A listing then confirms the absence.
 		faultCount.Store(count)
 		_, err = blob.ReadFile(t.Context(), store, "absent")
 		require.ErrorIs(t, err, fs.ErrNotExist)
-		require.EqualValues(t, count-1, faultCount.Load())
+		require.EqualValues(t, count-expectedRequestCount, faultCount.Load())
 	}
 	faultCount.Store(2)
 	content, err := blob.ReadFile(t.Context(), store, "present")
@@ -50,23 +49,25 @@ func TestNotFoundOfAGatewayIsRetriedBeforeTheFirstNoSuchKey(t *testing.T) {
 	writer, err := blob.Open(t.Context(), location, time.Minute)
 	require.NoError(t, err)
 	require.NoError(t, blob.WriteFile(t.Context(), writer, "present", []byte("content")))
-	reader, err := blob.Open(t.Context(), location, time.Minute)
-	require.NoError(t, err)
-	var hasFailed atomic.Bool
+	var faultCount atomic.Int64
 	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
-		if hasFailed.Swap(true) {
-			serve(response, request)
-		} else {
+		if faultCount.Add(-1) >= 0 {
 			http.NotFound(response, request)
+		} else {
+			serve(response, request)
 		}
 	})
-	_, violation := blob.ReadFile(t.Context(), reader, "present")
-	if violation != nil {
-		require.ErrorIs(t, violation, fs.ErrNotExist)
+	for _, count := range []int64{1, 3} {
+		reader, err := blob.Open(t.Context(), location, time.Minute)
+		require.NoError(t, err)
+		faultCount.Store(count)
+		_, err = blob.ReadFile(t.Context(), reader, "present")
+		require.NoError(t, err)
+		faultCount.Store(count)
+		listing, err := reader.List(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, listing, "present")
 	}
-	_, err = blob.ReadFile(t.Context(), reader, "present")
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestNotFoundForADeletionIsConfirmed(t *testing.T) {
