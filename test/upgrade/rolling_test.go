@@ -1,6 +1,10 @@
 package upgrade
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -76,4 +80,33 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount == 0
 	})
 	released.requireSuccess(t, cluster, "cluster", "status")
+}
+
+// This build follows each truncation of a log with a record that the release must ignore.
+func TestRollbackOpensALogThatThisBuildHasTruncated(t *testing.T) {
+	t.Parallel()
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 3, PartitionCount: 4})
+	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "1")
+	keys := testcluster.MakeKeys("key", 200)
+	for index, next := range []build{current, released} {
+		upgradeAtOnce(t, cluster, next)
+		cluster.PutKeys(t, keys[100*index:][:100], func(int) []byte { return []byte("value") })
+		paths, err := filepath.Glob(filepath.Join(cluster.Nodes()[0].DataDirectory, "v1", "log", "*.log"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		next.requireSuccess(t, cluster, "cluster", "set", "purge-after", "3s")
+		testcluster.WaitUntil(t, "the log files with the puts are released", func() bool {
+			return !slices.ContainsFunc(paths, func(path string) bool {
+				_, err := os.Stat(path)
+				return err == nil
+			})
+		})
+	}
+	upgradeAtOnce(t, cluster, current)
+	require.Equal(t, len(keys), bytes.Count(current.requireSuccess(t, cluster, "scan").stdout, []byte("\n")))
+	current.requireSuccess(t, cluster, "cluster", "check")
+	status := getStatus(t, cluster, current)
+	require.Len(t, status.Nodes, len(cluster.Nodes()), "every node keeps its identity")
+	require.Empty(t, status.Recoveries)
 }
