@@ -26,13 +26,22 @@ on Ctrl-C. Node I, counted from 0, listens on --base-port + I, and serves HTTP 1
 		Args: cobra.NoArgs,
 	}
 	var config localcluster.Config
-	command.Flags().IntVar(&config.NodeCount, "nodes", 3, "number of nodes, at least 3")
+	command.Flags().IntVar(&config.NodeCount, "nodes", 3, "number of nodes, at least 3; a restart starts every node in --data-dir")
 	command.Flags().StringVar(&config.Directory, "data-dir", "",
 		"keep data and logs in this directory, and restart the cluster that it holds (default a temporary directory)")
 	command.Flags().IntVar(&config.BasePort, "base-port", 7400, "port of the first node; 0 selects free ports")
 	command.Flags().IntVar(&config.PartitionCount, "partitions", 0, "initial number of partitions (default as in cluster init)")
 	command.Flags().StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")
-	command.PreRunE = func(*cobra.Command, []string) error { return config.Validate() }
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		// A restart counts as a reboot of every node, after which replicas wait for all their voters.
+		if storedCount := config.CountStoredNodes(); storedCount > config.NodeCount {
+			if command.Flags().Changed("nodes") {
+				return fmt.Errorf("--nodes is %d, but --data-dir holds %d nodes, which must all start", config.NodeCount, storedCount)
+			}
+			config.NodeCount = storedCount
+		}
+		return config.Validate()
+	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
 		if !signal.Ignored(syscall.SIGHUP) { // Under nohup, the cluster outlives its terminal.

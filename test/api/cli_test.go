@@ -169,6 +169,23 @@ func TestDevKeepsItsDataAndStopsItsNodes(t *testing.T) {
 	waitUntil(t, "the nodes have ended with their parent", func() bool { return !slices.ContainsFunc(strings.Split(endpoints, ","), isListening) })
 }
 
+func TestDevRestartsEveryStoredNode(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 4
+	basePort, err := localcluster.FindFreeBasePort(nodeCount)
+	require.NoError(t, err)
+	arguments := []string{"--data-dir", t.TempDir(), "--base-port", fmt.Sprint(basePort)}
+	dev, expectedEndpoints := startDev(t, append(arguments, "--nodes", fmt.Sprint(nodeCount))...)
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+
+	dev, endpoints := startDev(t, arguments...)
+	require.Equal(t, expectedEndpoints, endpoints)
+	require.NoError(t, dev.Process.Signal(os.Interrupt))
+	require.NoError(t, dev.Wait())
+	runBinary(t, slices.Concat([]string{"dev", "--nodes", "3"}, arguments)...).requireFailure(t, 2, "--data-dir holds 4 nodes")
+}
+
 func TestDevDeletesItsTemporaryDataOnSIGHUP(t *testing.T) {
 	t.Parallel()
 	// Under nohup, the child would otherwise inherit an ignored SIGHUP.
