@@ -77,7 +77,14 @@ def test_invalid_endpoints_are_refused(endpoints: str | list[str]) -> None:
 )
 @pytest.mark.parametrize(
     "write",
-    [lambda client: client.put("a", "1"), lambda client: client.delete("a"), lambda client: client.write_batch({"a": "1"})],
+    [
+        lambda client: client.put("a", "1"),
+        lambda client: client.delete("a"),
+        lambda client: client.write_batch({"a": "1"}),
+        lambda client: client.delete_prefix("{u}/"),
+        lambda client: client.add_holds([telwick.Hold("case", prefix="{u}/")]),
+        lambda client: client.remove_holds("case"),
+    ],
 )
 def test_write_with_an_unknown_outcome_is_not_repeated(
     cluster: Cluster, client: telwick.Client, response: Response | None, write: Callable[[telwick.Client], object]

@@ -41,7 +41,7 @@ def add_holds(transport: Transport, holds: Iterable[Hold]) -> None:
         size += len(encoded)
     for encoded_holds in requests:
         body = '{"holds":[' + ",".join(encoded_holds) + "]}"
-        transport.send_with_retries(Request("POST", "/v1/holds", body.encode(), is_repeatable=True))
+        transport.send_with_retries(Request("POST", "/v1/holds", body.encode()))
 
 
 def _encode_hold(hold: Hold) -> str:
@@ -66,7 +66,7 @@ def remove_holds(transport: Transport, case: str) -> int:
 def _read_pages(transport: Transport, method: str, case: str | None) -> Generator[dict[str, Any], None, None]:
     query, is_done = {} if case is None else {"case": case}, False
     while not is_done:
-        body = transport.send_with_retries(Request(method, "/v1/holds?" + urlencode(query), is_repeatable=True)).body
+        body = transport.send_with_retries(Request(method, "/v1/holds?" + urlencode(query))).body
         try:
             page = json.loads(body)
             query["token"], is_done = page["next_token"], page["done"]

@@ -36,6 +36,7 @@ class Request:
     target: str
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
+    # Only for a request that is harmless even if an abandoned attempt arrives after the call has returned.
     is_repeatable: bool = False
 
     @property

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from urllib.parse import urlencode
 
 from ._encoding import encode_base64, encode_key
-from ._errors import Error, HeldError, OutcomeUnknownError, UnavailableError
+from ._errors import Error, HeldError, OutcomeUnknownError
 from ._http import Request
 from ._limits import MAX_GET_MANY_KEY_COUNT, check_limit
 from ._page import Record
@@ -30,16 +30,15 @@ def fetch_records(transport: Transport, keys: Iterable[bytes | str]) -> list[Rec
 
 
 def delete_prefix(transport: Transport, prefix: bytes) -> int:
-    """Return the number of deleted keys. A page is retried after any failure, so that may omit keys whose response was lost."""
     token, deleted_count, held_count, is_done = "", 0, 0, False
     while not is_done:
-        request = Request("DELETE", "/v1/prefix?" + urlencode({"prefix": prefix, "token": token}), is_repeatable=True)
+        request = Request("DELETE", "/v1/prefix?" + urlencode({"prefix": prefix, "token": token}))
         try:
             page = json.loads(transport.send_with_retries(request).body)
             token, is_done = page["next_token"], page["done"]
             deleted_count, held_count = deleted_count + page["deleted_count"], held_count + page["held_count"]
         except (Error, KeyError, TypeError, ValueError) as error:
-            if isinstance(error, Error) and not isinstance(error, UnavailableError) and deleted_count == 0:
+            if isinstance(error, Error) and deleted_count == 0:
                 raise
             message = f"the deletion stopped after at least {deleted_count} keys: {error!r}"
             raise OutcomeUnknownError(message, error.code if isinstance(error, Error) else "") from error
