@@ -56,7 +56,7 @@ func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, histo
 	if err != nil {
 		return fmt.Errorf("the damaged data in %v could not be quarantined: %w", span, err)
 	}
-	s.config.Logger.Error("the data of a damaged replica is kept", "partition", history.PartitionId, "replica", replicaID, "path", path)
+	s.config.Logger.Error("the data of a damaged or replaced replica is quarantined", "partition", history.PartitionId, "replica", replicaID, "path", path)
 	history.Start, history.End = span.Interval.Start.Encode(), span.Interval.End.Encode()
 	if err := s.config.Engine.StoreQuarantineHistory(name, history.EncodeWithChecksum()); err != nil {
 		s.config.Logger.Warn("quarantined data will be judged by its versions alone", "path", path, "error", err)
