@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,6 +156,25 @@ func TestDirectoryLockExcludes(t *testing.T) {
 
 	require.NoError(t, lock.Close())
 	openStore(t, path)
+}
+
+// A child process shares the lock's descriptor from its fork until its exec.
+func TestDirectoryLockIsReleasedWhileChildProcessesStart(t *testing.T) {
+	store := openStoreWithoutLock(t, t.TempDir())
+	var hasFinished atomic.Bool
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		defer hasFinished.Store(true)
+		for range 200 {
+			assert.NoError(t, exec.CommandContext(t.Context(), "true").Run())
+		}
+	})
+	for !hasFinished.Load() {
+		lock, err := store.Lock()
+		require.NoError(t, err)
+		require.NoError(t, lock.Close())
+	}
 }
 
 func TestStalledDownloadIsRepeated(t *testing.T) {

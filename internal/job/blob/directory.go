@@ -119,7 +119,14 @@ func (d directory) Lock() (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", d, err)
 	}
-	return file, nil
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly: a child process shares the descriptor, and so the lock, from its fork until its exec.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.file.Fd()), unix.LOCK_UN), l.file.Close())
 }
 
 type directoryWriter struct {
