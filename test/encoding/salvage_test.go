@@ -55,7 +55,7 @@ func TestSalvageDecodesTheLogWithItsOwnTables(t *testing.T) {
 }
 
 func TestSalvageWithoutALoggedTableUsesBlockFilesOrReportsTheLoss(t *testing.T) {
-	runCluster(t, testhook.Hooks{}, func(c *testCluster) {
+	runCluster(t, testhook.Hooks{Sizes: map[testhook.Size]int64{testhook.RewriteSize: 4 << 10}}, func(c *testCluster) {
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "balancer", "off"))
 		c.startEncoding()
 		// The log of a new replica starts after the entry of its table.
