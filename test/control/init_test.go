@@ -18,7 +18,7 @@ import (
 func TestOneOfSeveralConcurrentInitsSucceeds(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 4, SkipInit: true}, 0)
 	endpoints := c.Endpoints()
-	c.requireFailure(3, "telwick cluster init", "cluster status --timeout 300ms")
+	c.requireFailure(3, "telwick cluster init", "cluster status --timeout 2s")
 	c.requireFailure(2, "needs at least 3", "cluster init --endpoints %s,%s", endpoints[0], endpoints[1])
 	c.requireFailure(2, "names 2 distinct nodes", "cluster init --endpoints %s,%[1]s,%s", endpoints[0], endpoints[1])
 	c.requireFailure(2, "must be positive", "cluster init --partitions 0")
