@@ -17,9 +17,19 @@ The setting reaches only the planner, the status, drains and the lease's members
 
 | Option for the change | Outcome |
 | --- | --- |
-| One voter at a time, through the existing moves | Chosen. No format changes. A partition has four voters for one copy, and the loss of the zone with two of them then stops it |
-| Both voters in one joint configuration | Closes that window. But a descriptor records one added replica, and the move driver, the fence and the recovery plan all read it. Not built |
+| One voter at a time, through the existing moves | Built first, since no format changed. A partition has four voters for one copy, and the loss of the zone with two of them then stops it. It remains for feature level 1, and for a partition that has four |
+| Both voters in one joint configuration | Chosen; see below |
+| Copy both, and promote them in turn | Shortens the window to two commits, and still needs two learners. Not built |
 | Fewer partitions with five replicas, so that a node keeps its 16 to 32 replicas | Partitions never merge, so it would help only new clusters. Not built |
+
+### Two replicas in one move
+
+With three zones, four voters always have two in one zone, on the way down as well. A move now names a second replica, if it only adds or only removes. Both halves of the joint configuration, 1-1-1 and 2-2-1, survive any zone.
+The zone tests for growing and for shrinking failed in 3 of 3 runs each with single steps.
+
+- Both learners are copied at once. Each gets its own confirmation and its own witness bound, and the failure of either rolls the move back. The controller then avoids both targets for 20 s, since it does not learn which has failed.
+- Raft takes any change of two members for a joint one, which it leaves by an entry of its own. So the group applies a change of two learners as two. Without that, the zone tests did not end.
+- The search of the restart rules has four more scenarios, of up to 3.5 million states. They did not notice a fence that waits for only the first demoted replica, which takes a clone. A unit test covers that.
 
 ## What assumed three
 

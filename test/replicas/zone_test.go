@@ -3,6 +3,7 @@ package replicas
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,16 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
-func TestPartitionSurvivesAZoneFailureWhileItGrowsToFiveVoters(t *testing.T) {
-	// snapshotDelay keeps the partition at four voters for many polls of WaitUntil.
-	const snapshotDelay = 5 * time.Second
+// checkZoneFailureDuringChange sets replicas to replicaCount, from its other value. As soon as isDue holds for the
+// partition's voters, it stops a zone with the most of them.
+func checkZoneFailureDuringChange(t *testing.T, replicaCount int, isDue func(voterIDs []uint64, isMoving bool) bool) {
+	// snapshotDelay makes each copy last for many polls.
+	const snapshotDelay, pollInterval = 5 * time.Second, 5 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		zones, nodeIndex := [][]uint64{{1, 2}, {3, 4}, {5, 6}}, 0
 		c := cluster{virtualcluster.StartOfSize(t, 6, 1, func(config *server.Config) {
@@ -32,32 +33,44 @@ func TestPartitionSurvivesAZoneFailureWhileItGrowsToFiveVoters(t *testing.T) {
 			nodeIndex++
 		})}
 		c.WaitUntil("the system partition has five voters", func() bool { return len(c.GetStatusAfter(0).SystemPartition.Replicas) == 5 })
-		require.NoError(t, c.Admin.SetSetting(t.Context(), "replicas", "5"))
+		require.NoError(t, c.Admin.ChangeReplicaCount(t.Context(), 8-replicaCount))
+		c.waitForVoters(8 - replicaCount)
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "replicas", strconv.Itoa(replicaCount)))
 		var voterIDs []uint64
-		c.WaitUntil("the partition has over three voters", func() bool {
-			voterIDs = c.ListDataPartitions()[0].Replicas
-			return len(voterIDs) > 3
-		})
-		zoneIndex := slices.IndexFunc(zones, func(nodeIDs []uint64) bool {
-			return slices.Contains(voterIDs, nodeIDs[0]) && slices.Contains(voterIDs, nodeIDs[1])
-		})
-		require.NotEqual(t, -1, zoneIndex, "expected a zone with two of the voters %v", voterIDs)
-		putDuringZoneFailure := func() error {
-			c.stopNodes(zones[zoneIndex]...)
-			defer c.startNodes(zones[zoneIndex]...)
+		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(pollInterval) {
+			partition := c.GetStatusAfter(0).Partitions[0]
+			if voterIDs = partition.Replicas; isDue(voterIDs, partition.Move != nil) {
+				break
+			}
+			require.True(t, time.Now().Before(deadline), "the partition still has the voters %v", voterIDs)
+		}
+		countVoters := func(nodeIDs []uint64) int {
+			return len(slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return !slices.Contains(voterIDs, nodeID) }))
+		}
+		zone := slices.MaxFunc(zones, func(a, b []uint64) int { return countVoters(a) - countVoters(b) })
+		putDuringZoneFailure := func() {
+			c.stopNodes(zone...)
 			time.Sleep(time.Minute)
 			_, err := c.Store.Put(t.Context(), []byte("key0"), []byte("value"))
-			return err
+			require.NoError(t, err, "nodes %v have failed beside the voters %v", zone, voterIDs)
+			c.startNodes(zone...)
 		}
 
-		err := putDuringZoneFailure()
-		if err != nil {
-			require.ErrorIs(t, err, kvclient.ErrUnavailable)
-		}
-		knownissue.ExpectFailure(t, err)
-
-		c.waitForVoters(5)
+		putDuringZoneFailure()
+		c.waitForVoters(replicaCount)
 		c.requireAllRecords("")
-		require.NoError(t, putDuringZoneFailure(), "five voters must survive the same failure")
+		putDuringZoneFailure()
 	})
+}
+
+func TestPartitionSurvivesAZoneFailureWhileItGrowsToFiveVoters(t *testing.T) {
+	checkZoneFailureDuringChange(t, 5, func(voterIDs []uint64, _ bool) bool { return len(voterIDs) > 3 })
+}
+
+func TestPartitionSurvivesAZoneFailureWhileItCopiesItsNewVoters(t *testing.T) {
+	checkZoneFailureDuringChange(t, 5, func(_ []uint64, isMoving bool) bool { return isMoving })
+}
+
+func TestPartitionSurvivesAZoneFailureWhileItShrinksToThreeVoters(t *testing.T) {
+	checkZoneFailureDuringChange(t, 3, func(voterIDs []uint64, _ bool) bool { return len(voterIDs) < 5 })
 }

@@ -22,9 +22,9 @@ const (
 
 type partitionState struct {
 	route *pb.Route
-	// nodeIDs and move are derived from route, for the planner.
-	nodeIDs []uint64
-	move    planner.Move
+	// nodeIDs and the moves are derived from route, for the planner.
+	nodeIDs          []uint64
+	move, secondMove planner.Move
 	// moveTerm is the term in which the controller first saw the move, and interruptedNodeID is planner.Partition.InterruptedNodeID.
 	moveTerm, interruptedNodeID uint64
 
@@ -87,11 +87,14 @@ func (c *Controller) mergeRouteLocked(route *pb.Route) {
 		partition.route = route
 		return
 	default:
-		previousNodeIDs, previousTarget := partition.nodeIDs, c.nodes[partition.move.AddNodeID]
+		previousNodeIDs, previousTargets := partition.nodeIDs, []*nodeState{c.nodes[partition.secondMove.AddNodeID], c.nodes[partition.move.AddNodeID]}
 		hasNewLeader := route.Term > partition.moveTerm
 		partition.setRoute(route)
 		partition.pinAfterManualMove(previousNodeIDs)
-		if previousTarget != nil && route.Partition.FindMemberOnNode(previousTarget.record.Id) == nil {
+		for _, previousTarget := range previousTargets {
+			if previousTarget == nil || route.Partition.FindMemberOnNode(previousTarget.record.Id) != nil {
+				continue
+			}
 			partition.blockedUntil = time.Now().Add(blockDuration)
 			// While a voter is down, a new leader rolls a move back without a fault of its target.
 			if hasNewLeader {
@@ -112,23 +115,27 @@ func (p *partitionState) setRoute(route *pb.Route) {
 	}
 	p.route = route
 	p.move.AddNodeID, p.move.RemoveNodeID = descriptor.GetMoveNodeIDs()
-	p.nodeIDs = applyMove(descriptor.ListVoterNodeIDs(), p.move)
+	p.secondMove.AddNodeID, p.secondMove.RemoveNodeID = descriptor.GetSecondMoveNodeIDs()
+	p.nodeIDs = applyMoves(descriptor.ListVoterNodeIDs(), p.move, p.secondMove)
 }
 
 // pinAfterManualMove pins the partition if it has gained a node that this controller did not ask for.
 func (p *partitionState) pinAfterManualMove(previousNodeIDs []uint64) {
 	for _, nodeID := range p.nodeIDs {
-		if !slices.Contains(previousNodeIDs, nodeID) && nodeID != p.requested.Move.AddNodeID {
+		if !slices.Contains(previousNodeIDs, nodeID) && nodeID != p.requested.Move.AddNodeID && nodeID != p.requested.SecondMove.AddNodeID {
 			p.pinnedUntil = time.Now().Add(pinDuration)
 		}
 	}
 }
 
-// applyMove returns a copy of nodeIDs as it is after move.
-func applyMove(nodeIDs []uint64, move planner.Move) []uint64 {
-	nodeIDs = slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return nodeID == move.RemoveNodeID })
-	if move.AddNodeID != 0 && !slices.Contains(nodeIDs, move.AddNodeID) {
-		nodeIDs = append(nodeIDs, move.AddNodeID)
+// applyMoves returns a copy of nodeIDs as it is after moves.
+func applyMoves(nodeIDs []uint64, moves ...planner.Move) []uint64 {
+	nodeIDs = slices.Clone(nodeIDs)
+	for _, move := range moves {
+		nodeIDs = slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool { return nodeID == move.RemoveNodeID })
+		if move.AddNodeID != 0 && !slices.Contains(nodeIDs, move.AddNodeID) {
+			nodeIDs = append(nodeIDs, move.AddNodeID)
+		}
 	}
 	return nodeIDs
 }
@@ -143,7 +150,7 @@ func (p *partitionState) getScanRate(now time.Time) float64 {
 // describe returns the planner's input, in which a requested action has already taken effect.
 func (p *partitionState) describe(now time.Time) planner.Partition {
 	input := planner.Partition{
-		ID: p.route.Partition.PartitionId, NodeIDs: p.nodeIDs, LeaderNodeID: p.route.LeaderNodeId, Move: p.move,
+		ID: p.route.Partition.PartitionId, NodeIDs: p.nodeIDs, LeaderNodeID: p.route.LeaderNodeId, Move: p.move, SecondMove: p.secondMove,
 		Size: p.size, ScanRate: p.getScanRate(now),
 		IsBlocked: p.isRequesting || p.route.Partition.Move != nil || now.Before(p.blockedUntil),
 		IsPinned:  now.Before(p.pinnedUntil),
@@ -154,7 +161,8 @@ func (p *partitionState) describe(now time.Time) planner.Partition {
 	if p.requested.LeaderNodeID != 0 && input.IsBlocked {
 		input.LeaderNodeID = p.requested.LeaderNodeID
 	} else if p.isRequesting && p.move == (planner.Move{}) {
-		input.Move, input.NodeIDs = p.requested.Move, applyMove(p.nodeIDs, p.requested.Move)
+		input.Move, input.SecondMove = p.requested.Move, p.requested.SecondMove
+		input.NodeIDs = applyMoves(p.nodeIDs, input.Move, input.SecondMove)
 	}
 	return input
 }

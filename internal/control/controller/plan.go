@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/control/planner"
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -147,6 +148,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	slices.SortFunc(state.Nodes, func(a, b planner.Node) int { return cmp.Compare(a.ID, b.ID) })
 	state.Partitions = l.describePartitionsLocked(now)
 	state.ReplicaCount = setting.Replicas.Get(l.table)
+	state.AllowsSecondMove = feature.Level(l.table.GetFeatureLevels().GetActive()) >= feature.Level2
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
 	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
 	state.IsGrouping = !now.Before(l.groupingTime)
@@ -261,10 +263,13 @@ func (c *Controller) runAction(ctx context.Context, partition *partitionState, e
 		_, err = rpc.CallLeader(ctx, c.config.Router, action.PartitionID, wire.MethodTransferLeader, request)
 		c.config.Logger.Debug("requested a leadership transfer", "partition_id", action.PartitionID, "node_id", action.LeaderNodeID, "error", err)
 	} else {
-		request := &pb.MoveRequest{PartitionId: action.PartitionID, Epoch: epoch, AddNodeId: action.Move.AddNodeID, RemoveNodeId: action.Move.RemoveNodeID}
+		request := &pb.MoveRequest{
+			PartitionId: action.PartitionID, Epoch: epoch, AddNodeId: action.Move.AddNodeID, RemoveNodeId: action.Move.RemoveNodeID,
+			SecondAddNodeId: action.SecondMove.AddNodeID, SecondRemoveNodeId: action.SecondMove.RemoveNodeID,
+		}
 		route, err = rpc.CallLeader(ctx, c.config.Router, action.PartitionID, wire.MethodMove, request)
 		c.config.Logger.Info("requested a move", "partition_id", action.PartitionID, "from", action.Move.RemoveNodeID,
-			"to", action.Move.AddNodeID, "reason", action.Reason, "error", err)
+			"to", action.Move.AddNodeID, "second_from", action.SecondMove.RemoveNodeID, "second_to", action.SecondMove.AddNodeID, "reason", action.Reason, "error", err)
 	}
 
 	c.mu.Lock()

@@ -59,7 +59,7 @@ func TestTargetOfARolledBackMoveIsPreferredOnlyAfterAChangeOfLeader(t *testing.T
 			_, err := c.HandleReport(t.Context(), &pb.NodeReport{Node: makeRecord(4)})
 			require.NoError(t, err)
 			route := makeRoute(2, position.All())
-			moving, err := statemachine.StartMove(route.Partition, 4, 3)
+			moving, err := statemachine.StartMove(route.Partition, &pb.MoveRequest{AddNodeId: 4, RemoveNodeId: 3})
 			require.NoError(t, err)
 			rolledBack := &pb.Route{Partition: statemachine.EndMove(moving), Term: route.Term, LeaderNodeId: route.LeaderNodeId}
 			var expectedNodeID uint64

@@ -22,7 +22,8 @@ type model struct {
 	// liveDomains is the result of sampleDomains for liveNodes.
 	liveDomains []domain
 	// replicaCount is State.ReplicaCount with its default.
-	replicaCount int
+	replicaCount     int
+	allowsSecondMove bool
 	// The voter counts to reach, and the most voters that an enlargement puts into one zone.
 	dataVoterCount, systemVoterCount, maxVotersInZone int
 	// retainedCount is the number of nodes that are not evacuated.
@@ -99,7 +100,8 @@ type partition struct {
 }
 
 func newModel(state State) *model {
-	m := &model{maxMoves: state.MaxMovesPerNode, isBalancing: state.IsBalancing, isGrouping: state.IsGrouping, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
+	m := &model{maxMoves: state.MaxMovesPerNode, isBalancing: state.IsBalancing, isGrouping: state.IsGrouping, allowsSecondMove: state.AllowsSecondMove,
+		nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
 	nodesByID := m.addNodes(state.Nodes)
 	m.chooseVoterCounts(state)
 	partitions := make([]partition, len(state.Partitions))
@@ -123,8 +125,10 @@ func newModel(state State) *model {
 		p.enterCopyset(voters)
 		m.partitions = append(m.partitions, p)
 		m.meanLoad += p.weight * float64(m.dataVoterCount) / float64(max(m.retainedCount, 1))
-		if input.Move != (Move{}) && p.hasQuorum() {
-			m.countMove(p, nodesByID[input.Move.RemoveNodeID], nodesByID[input.Move.AddNodeID])
+		for _, move := range [...]Move{input.Move, input.SecondMove} {
+			if move != (Move{}) && p.hasQuorum() {
+				m.countMove(p, nodesByID[move.RemoveNodeID], nodesByID[move.AddNodeID])
+			}
 		}
 	}
 	m.hasWidespreadLoss = hasWidespreadLoss(nodesByID, m.retainedCount)
@@ -228,6 +232,13 @@ func (m *model) move(p *partition, from, to *node, reason string) {
 	p.isBusy = true
 	m.countMove(p, from, to)
 	m.actions = append(m.actions, action)
+}
+
+// addSecondMove extends the last action, which is a move of p.
+func (m *model) addSecondMove(p *partition, from, to *node) {
+	m.move(p, from, to, "")
+	last := len(m.actions) - 1
+	m.actions[last-1].SecondMove, m.actions = m.actions[last].Move, m.actions[:last]
 }
 
 func (m *model) canReceive(n *node) bool { return n.incomingCount < m.maxMoves }

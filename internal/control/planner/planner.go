@@ -71,8 +71,8 @@ type Partition struct {
 	Size         uint64
 	// ScanRate is the sustained rate of scanned records per second.
 	ScanRate float64
-	// Move is the move in progress, or zero.
-	Move Move
+	// Move is the move in progress, or zero. SecondMove is as in Action.
+	Move, SecondMove Move
 	// InterruptedNodeID, unless 0, is the target of a move that a change of leader has ended. It may hold a part of the snapshot.
 	InterruptedNodeID uint64
 	// IsBlocked excludes the partition from the plan.
@@ -87,7 +87,9 @@ type State struct {
 	Partitions []Partition
 	// ReplicaCount is the number of voters of a data partition: 3 or 5, and 0 means 3. No partition is enlarged on under five nodes.
 	ReplicaCount int
-	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends.
+	// AllowsSecondMove lets a partition change between three and five voters in one action, which takes feature level 2.
+	AllowsSecondMove bool
+	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends. A SecondMove can exceed the latter by one.
 	MaxMovesPerNode int
 	// IsBalancing enables the optional steps, which are all but repair and maintenance.
 	IsBalancing bool
@@ -100,6 +102,8 @@ type State struct {
 type Action struct {
 	PartitionID uint64
 	Move        Move
+	// SecondMove is zero, or takes effect together with Move. Both then only add, or only remove.
+	SecondMove Move
 	// LeaderNodeID is the target of a leadership transfer, or 0.
 	LeaderNodeID uint64
 	// Reason names the step that chose the action, for logs.

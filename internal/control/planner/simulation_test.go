@@ -104,7 +104,7 @@ func (s *simulation) measureAvailableBytes() {
 	}
 	for _, p := range s.getDataPartitions() {
 		for _, nodeID := range p.NodeIDs {
-			if n := s.getNode(nodeID); nodeID != p.Move.AddNodeID {
+			if n := s.getNode(nodeID); nodeID != p.Move.AddNodeID && nodeID != p.SecondMove.AddNodeID {
 				n.AvailableBytes -= min(n.AvailableBytes, p.Size)
 			}
 		}
@@ -131,8 +131,9 @@ func (s *simulation) settle(t require.TestingT) {
 			if p := &s.Partitions[i]; p.Move != (Move{}) {
 				isMoving = true
 				incomingCounts[p.Move.AddNodeID]++
+				incomingCounts[p.SecondMove.AddNodeID]++
 				if s.random.IntN(4) > 0 {
-					p.Move = Move{}
+					p.Move, p.SecondMove = Move{}, Move{}
 				}
 			}
 		}
@@ -164,7 +165,13 @@ func (s *simulation) startAction(action Action) error {
 		s.movedSize += float64(p.Size)
 	}
 	s.moveCount++
-	return nil
+	if action.SecondMove == (Move{}) {
+		return nil
+	}
+	p.Move = Move{}
+	err := s.startAction(Action{PartitionID: action.PartitionID, Move: action.SecondMove})
+	p.Move, p.SecondMove = move, action.SecondMove
+	return err
 }
 
 func (s *simulation) hasRetainedTarget(p *Partition) bool {

@@ -37,25 +37,49 @@ func (m *model) getVoterCount(p *partition) int {
 	return m.dataVoterCount
 }
 
-// planEnlargement adds a voter to p, which has three or four. Four voters tolerate no more failures than three, and
-// one more node can cause the failure. So the fourth is added only while all voters are up and a fifth can follow,
-// and is removed if none can.
+// planEnlargement adds voters to p, which has three or four. Four voters tolerate no more failures than three, and
+// one more node can cause the failure. So the fourth is added only while all voters are up, together with a fifth
+// or else if a fifth can follow, and is removed if none can.
 func (m *model) planEnlargement(p *partition) {
 	isEven := len(p.voters) > minVoterCount
 	switch {
 	case !isEven && (m.hasMaintenance || slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown || n.IsUnreported })):
 		p.isDeferred = true
 	case m.canEnlarge(p):
-		if to := m.findTarget(p, nil); to != nil && m.canReceive(to) {
-			m.move(p, nil, to, "enlargement")
-		} else {
-			p.isDeferred = true
-		}
+		m.addVoters(p)
 	case isEven:
 		m.removeFourthVoter(p)
 	default:
 		p.isDeferred, p.isWithheld = true, !p.isSystem && m.isRepairWithheld(p, nil)
 	}
+}
+
+func (m *model) addVoters(p *partition) {
+	targets := []*node{m.findTarget(p, nil)}
+	if targets[0] != nil && m.allowsSecondMove && len(p.voters) == minVoterCount {
+		targets = append(targets, m.findFifthVoter(p, targets[0]))
+	}
+	if slices.ContainsFunc(targets, func(n *node) bool { return n == nil || !m.canReceive(n) }) {
+		p.isDeferred = true
+		return
+	}
+	m.move(p, nil, targets[0], "enlargement")
+	if len(targets) > 1 {
+		m.addSecondMove(p, nil, targets[1])
+	}
+}
+
+// findFifthVoter returns the target that p would get if it had a voter on fourth, or nil.
+func (m *model) findFifthVoter(p *partition, fourth *node) (fifth *node) {
+	voters := slices.Clone(p.voters)
+	p.leaveCopyset()
+	p.enterCopyset(append(slices.Clone(voters), fourth))
+	if m.canEnlarge(p) {
+		fifth = m.findTarget(p, nil)
+	}
+	p.leaveCopyset()
+	p.enterCopyset(voters)
+	return fifth
 }
 
 // removeFourthVoter waits until a new controller has learned which nodes have room for a fifth.

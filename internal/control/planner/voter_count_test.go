@@ -121,9 +121,28 @@ func TestVoterCountNeverLowersAvailability(t *testing.T) {
 	}
 }
 
+func TestEachPartitionChangesBetweenThreeAndFiveVotersInOneAction(t *testing.T) {
+	for _, maxMoves := range []int{1, 2} {
+		s := newSimulation(9, 90, "a", "b", "c")
+		s.IsBalancing, s.AllowsSecondMove, s.MaxMovesPerNode = false, true, maxMoves
+		for _, zoneCounts := range [][]int{{1, 2, 2}, {1, 1, 1}} {
+			s.ReplicaCount = zoneCounts[0] + zoneCounts[1] + zoneCounts[2]
+			s.electLeaders()
+			actions := Plan(s.State).Actions
+			require.NotEmpty(t, actions)
+			for _, action := range actions {
+				require.NotZero(t, action.SecondMove, "%+v", action)
+			}
+			s.settle(t)
+			s.requireZoneCounts(t, zoneCounts...)
+		}
+	}
+}
+
 func TestAnyClusterSettlesWithAnOddVoterCount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := drawSimulation(t, 3, 16, 60)
+		s.AllowsSecondMove = rapid.Bool().Draw(t, "allowsSecondMove")
 		s.assignRacks(rapid.IntRange(0, 3).Draw(t, "racks"))
 		if rapid.Bool().Draw(t, "isSmall") {
 			s.fillNodes(0.6)

@@ -78,7 +78,7 @@ func (p *part) hasEveryVoter() bool {
 	}
 	for _, descriptor := range p.source.listDescriptors() {
 		for _, member := range descriptor.Members {
-			isAwaited := member.Role != pb.Role_ROLE_LEARNER || member.ReplicaId == descriptor.Move.GetRemovedReplicaId()
+			isAwaited := member.Role != pb.Role_ROLE_LEARNER || descriptor.Move.IsRemoved(member.ReplicaId)
 			isSoleVoter := descriptor.HasQuorum(func(other *pb.Member) bool { return other == member })
 			if isSoleVoter || (isAwaited && !p.hasCandidate(member, canAnswer)) {
 				return false

@@ -97,7 +97,7 @@ func (c *checker) describeReplica(r replica, partition int) (spans []*pb.HeldSpa
 					AppliedIndex: span.AppliedIndex, Applied: span.Applied, Unapplied: append(slices.Clone(span.Unapplied), rightSide)})
 			}
 		case c.getFirstStep():
-			descriptor, _ = statemachine.StartMove(descriptor, uint64(c.getAddedNode()+1), uint64(c.getRemovedNode()+1)) // The model has one valid move.
+			descriptor, _ = statemachine.StartMove(descriptor, &pb.MoveRequest{AddNodeId: uint64(c.getAddedNode() + 1), RemoveNodeId: uint64(c.getRemovedNode() + 1)}) // The model has one valid move.
 		case kindEnterJoint:
 			descriptor = statemachine.EnterJoint(descriptor)
 		case kindLeaveJoint:

@@ -60,11 +60,6 @@ func (f *BootstrapConfig) Validate() error {
 	return nil
 }
 
-// GetMoveNodeIDs returns the nodes that the move in progress adds and removes. Either may be 0.
-func (d *Descriptor) GetMoveNodeIDs() (addedNodeID, removedNodeID uint64) {
-	return d.FindMember(d.GetMove().GetAddedReplicaId()).GetNodeId(), d.FindMember(d.GetMove().GetRemovedReplicaId()).GetNodeId()
-}
-
 // NewAnsweringError returns the refusal to declare a node lost that still answers.
 func NewAnsweringError(nodeID uint64, address string) *Error {
 	return Errorf(Code_CODE_FAILED_PRECONDITION, "node %d answers at %s; stop it first, or use `telwick node decommission`", nodeID, address)

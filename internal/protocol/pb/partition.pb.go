@@ -765,8 +765,12 @@ type Move struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	AddedReplicaId   uint64                 `protobuf:"varint,1,opt,name=added_replica_id,json=addedReplicaId,proto3" json:"added_replica_id,omitempty"`
 	RemovedReplicaId uint64                 `protobuf:"varint,2,opt,name=removed_replica_id,json=removedReplicaId,proto3" json:"removed_replica_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 2, a move that only adds or only removes a replica may do so with a second one. A partition
+	// then changes between three and five voters in one joint configuration. Four do not survive the loss of one zone of three.
+	SecondAddedReplicaId   uint64 `protobuf:"varint,3,opt,name=second_added_replica_id,json=secondAddedReplicaId,proto3" json:"second_added_replica_id,omitempty"`
+	SecondRemovedReplicaId uint64 `protobuf:"varint,4,opt,name=second_removed_replica_id,json=secondRemovedReplicaId,proto3" json:"second_removed_replica_id,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -809,6 +813,20 @@ func (x *Move) GetAddedReplicaId() uint64 {
 func (x *Move) GetRemovedReplicaId() uint64 {
 	if x != nil {
 		return x.RemovedReplicaId
+	}
+	return 0
+}
+
+func (x *Move) GetSecondAddedReplicaId() uint64 {
+	if x != nil {
+		return x.SecondAddedReplicaId
+	}
+	return 0
+}
+
+func (x *Move) GetSecondRemovedReplicaId() uint64 {
+	if x != nil {
+		return x.SecondRemovedReplicaId
 	}
 	return 0
 }
@@ -2769,10 +2787,13 @@ type MoveRequest struct {
 	// The request fails with FAILED_PRECONDITION if the descriptor has another epoch.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Either may be 0.
-	AddNodeId     uint64 `protobuf:"varint,3,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
-	RemoveNodeId  uint64 `protobuf:"varint,4,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddNodeId    uint64 `protobuf:"varint,3,opt,name=add_node_id,json=addNodeId,proto3" json:"add_node_id,omitempty"`
+	RemoveNodeId uint64 `protobuf:"varint,4,opt,name=remove_node_id,json=removeNodeId,proto3" json:"remove_node_id,omitempty"`
+	// See Move. The sender must know that the feature level is 2 or more.
+	SecondAddNodeId    uint64 `protobuf:"varint,5,opt,name=second_add_node_id,json=secondAddNodeId,proto3" json:"second_add_node_id,omitempty"`
+	SecondRemoveNodeId uint64 `protobuf:"varint,6,opt,name=second_remove_node_id,json=secondRemoveNodeId,proto3" json:"second_remove_node_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MoveRequest) Reset() {
@@ -2829,6 +2850,20 @@ func (x *MoveRequest) GetAddNodeId() uint64 {
 func (x *MoveRequest) GetRemoveNodeId() uint64 {
 	if x != nil {
 		return x.RemoveNodeId
+	}
+	return 0
+}
+
+func (x *MoveRequest) GetSecondAddNodeId() uint64 {
+	if x != nil {
+		return x.SecondAddNodeId
+	}
+	return 0
+}
+
+func (x *MoveRequest) GetSecondRemoveNodeId() uint64 {
+	if x != nil {
+		return x.SecondRemoveNodeId
 	}
 	return 0
 }
@@ -3405,10 +3440,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0eRecoveryRecord\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
-	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\"^\n" +
+	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\"\xd0\x01\n" +
 	"\x04Move\x12(\n" +
 	"\x10added_replica_id\x18\x01 \x01(\x04R\x0eaddedReplicaId\x12,\n" +
-	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\"}\n" +
+	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\x125\n" +
+	"\x17second_added_replica_id\x18\x03 \x01(\x04R\x14secondAddedReplicaId\x129\n" +
+	"\x19second_removed_replica_id\x18\x04 \x01(\x04R\x16secondRemovedReplicaId\"}\n" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
@@ -3585,12 +3622,14 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\fR\bposition\"k\n" +
 	"\rSplitResponse\x12+\n" +
 	"\x04left\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x04left\x12-\n" +
-	"\x05right\x18\x02 \x01(\v2\x17.telwick.internal.RouteR\x05right\"\x8c\x01\n" +
+	"\x05right\x18\x02 \x01(\v2\x17.telwick.internal.RouteR\x05right\"\xec\x01\n" +
 	"\vMoveRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\vadd_node_id\x18\x03 \x01(\x04R\taddNodeId\x12$\n" +
-	"\x0eremove_node_id\x18\x04 \x01(\x04R\fremoveNodeId\"l\n" +
+	"\x0eremove_node_id\x18\x04 \x01(\x04R\fremoveNodeId\x12+\n" +
+	"\x12second_add_node_id\x18\x05 \x01(\x04R\x0fsecondAddNodeId\x121\n" +
+	"\x15second_remove_node_id\x18\x06 \x01(\x04R\x12secondRemoveNodeId\"l\n" +
 	"\x0fReadOnlyRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +

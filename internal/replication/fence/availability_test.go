@@ -99,3 +99,19 @@ func (m *model) findBlockingOutage(w *world) string {
 	}
 	return ""
 }
+
+// A demoted replica may not know of its demotion, so it counts like a voter.
+func TestFenceWithoutEvidenceWaitsForBothDemotedReplicas(t *testing.T) {
+	m := newModel("-----", 5, []move{{fromNodeID: 4, hasSecond: true}}, noDefect)
+	w, demoted := m.newWorld(restarted, budget{}), m.descriptors[left][2]
+	require.Equal(t, []uint64{1, 2, 3}, demoted.ListVoterNodeIDs())
+	for _, replicaIDs := range [][]uint64{{2, 3, 4, 5}, {2, 3, 5, 4}} {
+		f := New(1, demoted, 0)
+		for _, replicaID := range replicaIDs {
+			require.True(t, f.IsProbing(), "expected a wait for replica %d", replicaID)
+			f.RecordAnswer(Answer{ReplicaID: replicaID, Descriptor: demoted})
+			f.Advance(m.getLineage(&w, restarted), EntryID{}, EntryID{})
+		}
+		require.False(t, f.IsProbing())
+	}
+}

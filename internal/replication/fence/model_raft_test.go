@@ -1,12 +1,14 @@
 package fence
 
 import (
+	"slices"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 func (r *modelReplica) stepDown() {
-	r.isLeader, r.canConfirmLearner, r.match = false, false, [maxNodeCount]uint8{}
+	r.isLeader, r.confirmableMask, r.match = false, 0, [maxNodeCount]uint8{}
 }
 
 func (r *modelReplica) observeTerm(term uint8) {
@@ -90,14 +92,19 @@ func (m *model) propose(w *world, p, partition int, kind entryKind) bool {
 func (m *model) admitChange(w *world, leader *modelReplica, partition int, kind entryKind) bool {
 	descriptor, stepCount := m.getDescriptor(leader, partition), leader.log.countEntries(kindMoveStep)
 	stage := statemachine.GetMoveStage(descriptor)
-	leader.canConfirmLearner = kind == kindMoveStep && stage == statemachine.StageNone
+	leader.confirmableMask = 0
+	if kind == kindMoveStep && stage == statemachine.StageNone && stepCount+1 < len(m.descriptors[partition]) {
+		for _, added := range m.descriptors[partition][stepCount+1].ListAddedMembers() {
+			leader.confirmableMask |= 1 << added.NodeId
+		}
+	}
 	switch {
 	case kind == kindSplit:
 		return stepCount == 0 && spend(&w.remaining.splits)
 	case stage == statemachine.StageNone:
 		return stepCount+1 < len(m.descriptors[partition]) && spend(&w.remaining.moves)
 	case stage == statemachine.StageCatchingUp:
-		return w.processes[descriptor.FindMember(descriptor.Move.AddedReplicaId).NodeId-1].replicas[partition].exists
+		return !slices.ContainsFunc(descriptor.ListAddedMembers(), func(added *pb.Member) bool { return !w.processes[added.NodeId-1].replicas[partition].exists })
 	}
 	return true
 }
@@ -191,11 +198,11 @@ func (m *model) sendSnapshot(w *world, p, partition, q int) bool {
 		return false
 	}
 	f := New(getNodeID(q), descriptor, 0)
-	canConfirm := sender.canConfirmLearner || m.defect == learnerIsConfirmedAgain
+	canConfirm := sender.confirmableMask&(1<<getNodeID(q)) != 0 || m.defect == learnerIsConfirmedAgain
 	isAdded := statemachine.GetMoveStage(descriptor) == statemachine.StageCatchingUp && member.Role == pb.Role_ROLE_LEARNER
 	if canConfirm && isAdded && m.canServe(w, p, partition) {
 		f = NewInactive(getNodeID(q), descriptor, m.getLineage(w, q).GetBaseSequence())
-		sender.canConfirmLearner = false
+		sender.confirmableMask &^= 1 << getNodeID(q)
 	}
 	log := sender.log.getPrefix(sender.commit)
 	*recipient = modelReplica{exists: true, term: uint8(log.getLastEntryID().Term), commit: log.length, log: log, fence: m.internFence(f)}

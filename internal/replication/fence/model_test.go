@@ -78,9 +78,11 @@ type modelReplica struct {
 	term, vote, commit, completeSequence uint8
 	log                                  modelLog
 	// The remaining fields do not survive a restart.
-	isLeader, canConfirmLearner bool
-	match                       [maxNodeCount]uint8
-	fence                       uint32
+	isLeader bool
+	// confirmableMask has the bit of each node ID whose learner may start without a fence.
+	confirmableMask uint8
+	match           [maxNodeCount]uint8
+	fence           uint32
 }
 
 type modelProcess struct {
@@ -221,7 +223,21 @@ type model struct {
 }
 
 // move replaces the replica on one node, if it is not 0, with one on another, if that is not 0, which has none at first.
-type move struct{ fromNodeID, toNodeID uint64 }
+type move struct {
+	fromNodeID, toNodeID uint64
+	// hasSecond also adds, or also removes, the node with the next ID.
+	hasSecond bool
+}
+
+func (m move) buildRequest() *pb.MoveRequest {
+	request := &pb.MoveRequest{AddNodeId: m.toNodeID, RemoveNodeId: m.fromNodeID}
+	if m.hasSecond && m.toNodeID != 0 {
+		request.SecondAddNodeId = m.toNodeID + 1
+	} else if m.hasSecond {
+		request.SecondRemoveNodeId = m.fromNodeID + 1
+	}
+	return request
+}
 
 // repairAfterRecovery starts with node 1 as the only voter.
 var repairAfterRecovery = []move{{toNodeID: 2}, {toNodeID: 3}}
@@ -243,7 +259,9 @@ func newModel(zones string, voterCount int, moves []move, defect defect) *model 
 	}
 	voterIDs := listNodeIDs(1<<voterCount - 1)
 	for _, planned := range moves {
-		voterIDs = slices.DeleteFunc(voterIDs, func(nodeID uint64) bool { return nodeID == planned.toNodeID })
+		voterIDs = slices.DeleteFunc(voterIDs, func(nodeID uint64) bool {
+			return nodeID == planned.toNodeID || nodeID == planned.buildRequest().SecondAddNodeId
+		})
 		if planned.fromNodeID != 0 && !slices.Contains(voterIDs, planned.fromNodeID) {
 			voterIDs = append(voterIDs, planned.fromNodeID)
 		}
@@ -257,7 +275,7 @@ func newModel(zones string, voterCount int, moves []move, defect defect) *model 
 func listDescriptors(first *pb.Descriptor, moves []move) []*pb.Descriptor {
 	descriptors := []*pb.Descriptor{first}
 	for _, planned := range moves {
-		started, err := statemachine.StartMove(descriptors[len(descriptors)-1], planned.toNodeID, planned.fromNodeID)
+		started, err := statemachine.StartMove(descriptors[len(descriptors)-1], planned.buildRequest())
 		if err != nil {
 			panic(err)
 		}

@@ -81,7 +81,7 @@ func (f *Fence) findSatisfiedRule(state *lineage.State) rule {
 	lacksEvidence := func(member *pb.Member) bool { return !storesStamp(member) && !isCovered(member) }
 	// A demoted replica may not know of its demotion, and could be elected with the vote of a clone.
 	isSilentVoter := func(member *pb.Member) bool {
-		isDemoted := member.ReplicaId == f.descriptor.Move.GetRemovedReplicaId()
+		isDemoted := f.descriptor.Move.IsRemoved(member.ReplicaId)
 		return (member.Role != pb.Role_ROLE_LEARNER || isDemoted) && isSilent(member)
 	}
 	hasStampQuorum := statemachine.HasQuorum(f.descriptor, storesStamp)

@@ -17,6 +17,8 @@ var (
 	addFourthVoter    = []move{{toNodeID: 4}}
 	addFifthVoter     = []move{{toNodeID: 5}}
 	addTwoVoters      = []move{{toNodeID: 4}, {toNodeID: 5}}
+	addVoterPair      = []move{{toNodeID: 4, hasSecond: true}}
+	removeVoterPair   = []move{{fromNodeID: 4, hasSecond: true}}
 	removeFourthVoter = []move{{fromNodeID: 4}}
 	removeFifthVoter  = []move{{fromNodeID: 5}}
 	removeTwoVoters   = []move{{fromNodeID: 5}, {fromNodeID: 4}}
@@ -36,6 +38,11 @@ func listAdditionSteps(learner, stepCount int, followers ...int) []step {
 	const leader = 1
 	return slices.Concat(listRounds(leader, kindMoveStep, 1, followers...), []step{{kind: stepSnapshot, process: leader, argument: learner}},
 		listRounds(leader, kindMoveStep, stepCount, append(slices.Clip(followers), learner)...))
+}
+
+// listPairAdditionSteps is listAdditionSteps for the learners on nodes 4 and 5, beside the follower on node 1.
+func listPairAdditionSteps(stepCount int) []step {
+	return slices.Concat(listAdditionSteps(3, 0, 0), []step{{kind: stepSnapshot, process: 1, argument: 4}}, listRounds(1, kindMoveStep, stepCount, 0, 3))
 }
 
 func withRestore(prefix ...[]step) []step { return append(slices.Concat(prefix...), restoreNode1) }
@@ -69,6 +76,14 @@ var fiveVoterScenarios = []scenario{
 		prefix: withRestore(listRounds(1, kindMoveStep, 2, 0, 2)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
 	{name: "old disk from before the removal of two voters", zones: "-----", voterCount: 5, moves: removeTwoVoters, defects: []defect{markerIsRestored},
 		prefix: append(listRounds(1, kindMoveStep, 6, 0, 2), step{kind: stepRestart, argument: swapsDisk}), budget: budget{moves: 2, restores: 1, lateElections: 1}},
+	{name: "old disk from before the joint addition of two voters", zones: "-----", voterCount: 5, moves: addVoterPair,
+		prefix: withRestore(listPairAdditionSteps(2)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
+	{name: "old disk during the joint addition of two voters", zones: "-----", voterCount: 5, moves: addVoterPair, isDeep: true,
+		prefix: withRestore(listPairAdditionSteps(1)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
+	{name: "old disk from before the joint removal of two voters", zones: "-----", voterCount: 5, moves: removeVoterPair, defects: []defect{markerIsRestored},
+		prefix: append(listRounds(1, kindMoveStep, 3, 0, 2), step{kind: stepRestart, argument: swapsDisk}), budget: budget{moves: 1, restores: 1, lateElections: 1}},
+	{name: "old disk during the joint removal of two voters", zones: "-----", voterCount: 5, moves: removeVoterPair,
+		prefix: withRestore(listRounds(1, kindMoveStep, 2, 0, 4)), budget: budget{moves: 1, restores: 1, lateElections: 1}},
 
 	{name: "old disk of five voters at any time", zones: "-----", voterCount: 5, isDeep: true,
 		prefix: []step{proposeOnNode5}, budget: budget{writes: 1, restores: 1, elections: 1}},

@@ -131,7 +131,9 @@ func (g *Group) handleControlEntry(result statemachine.Result) {
 	switch {
 	case g.isStopped:
 	case result.ConfChange != nil:
-		g.raft.ApplyConfChange(result.ConfChange)
+		for _, change := range statemachine.DivideConfChange(result.ConfChange) {
+			g.raft.ApplyConfChange(change)
+		}
 		g.finishDescriptorChange()
 		g.logger.Debug("membership changed", "epoch", g.descriptor.Epoch, "members", g.descriptor.Members)
 		for _, member := range previous.Members {

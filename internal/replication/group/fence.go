@@ -143,11 +143,11 @@ func (g *Group) recordFenceAnswer(replicaID uint64, answer *pb.FenceAnswer) {
 	g.advanceFence()
 }
 
-// observeRemoval takes a tombstone of the demoted replica as proof that the end of its move is
+// observeRemoval takes a tombstone of a demoted replica as proof that the end of its move is
 // committed. Every voter may have lost that commit index, and would otherwise wait for its answer.
 func (g *Group) observeRemoval(replicaID uint64) {
 	descriptor := g.fence.GetDescriptor()
-	if statemachine.GetMoveStage(descriptor) == statemachine.StageDemoted && descriptor.Move.RemovedReplicaId == replicaID {
+	if statemachine.GetMoveStage(descriptor) == statemachine.StageDemoted && descriptor.Move.IsRemoved(replicaID) {
 		g.ObserveDescriptor(statemachine.EndMove(descriptor))
 		g.advanceFence()
 	}

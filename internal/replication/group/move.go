@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +17,7 @@ func (g *Group) ProposeMove(request *pb.MoveRequest, callback Callback) error {
 	if err := g.CheckChangeRequest(request.Epoch); err != nil {
 		return err
 	}
-	next, err := statemachine.StartMove(g.descriptor, request.AddNodeId, request.RemoveNodeId)
+	next, err := statemachine.StartMove(g.descriptor, request)
 	if err != nil {
 		return err
 	}
@@ -23,7 +25,7 @@ func (g *Group) ProposeMove(request *pb.MoveRequest, callback Callback) error {
 		return g.NewError(pb.Code_CODE_UNAVAILABLE, "too few of the remaining replicas have caught up")
 	}
 	g.proposeDescriptor(next)
-	g.move.recordAddition(next.Move.AddedReplicaId)
+	g.move.recordAddition(next.Move)
 	g.changes.add(g.environment.Tick, func(descriptor *pb.Descriptor) bool { return proto.Equal(descriptor, next) }, callback)
 	return nil
 }
@@ -36,7 +38,7 @@ func (g *Group) ConfirmLearner(replicaID uint64) bool {
 }
 
 func (g *Group) isAddedLearner(replicaID uint64) bool {
-	return statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.AddedReplicaId == replicaID
+	return statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.IsAdded(replicaID)
 }
 
 func (g *Group) hasCaughtUpQuorum(descriptor *pb.Descriptor) bool {
@@ -75,11 +77,14 @@ func (g *Group) advanceMove() {
 	case stepEnterJoint:
 		g.effects.addEvent(PromotionProposed)
 		joint := statemachine.EnterJoint(descriptor)
-		joint.FindMember(joint.Move.AddedReplicaId).UptimeBound = g.move.witnessBound.value
+		for _, added := range joint.ListAddedMembers() {
+			added.UptimeBound = g.move.witnessBounds[added.ReplicaId].value
+		}
 		g.proposeDescriptor(joint)
 	case stepRollBack:
-		learner := descriptor.FindMember(descriptor.Move.AddedReplicaId)
-		g.logger.Warn("rolling back a move", "node", learner.NodeId, "is_silent", status.isSilent, "is_disk_full", g.move.hasFullLearnerDisk())
+		for _, learner := range descriptor.ListAddedMembers() {
+			g.logger.Warn("rolling back a move", "node", learner.NodeId, "is_silent", g.isSilent(learner), "is_disk_full", g.move.hasFullLearnerDisk())
+		}
 		g.effects.addEvent(RollbackProposed)
 		g.proposeDescriptor(statemachine.EndMove(descriptor))
 	case stepTransferLeadership:
@@ -94,22 +99,27 @@ func (g *Group) advanceMove() {
 }
 
 func (g *Group) getMoveStatus() moveStatus {
-	status := moveStatus{stage: statemachine.GetMoveStage(g.descriptor), isLeaderOutgoing: g.descriptor.Move.RemovedReplicaId == g.replicaID}
-	added, removed := g.descriptor.FindMember(g.descriptor.Move.AddedReplicaId), g.descriptor.FindMember(g.descriptor.Move.RemovedReplicaId)
-	if added == nil {
+	status := moveStatus{stage: statemachine.GetMoveStage(g.descriptor), isLeaderOutgoing: g.descriptor.Move.IsRemoved(g.replicaID)}
+	addedMembers, removed := g.descriptor.ListAddedMembers(), g.descriptor.FindMember(g.descriptor.Move.RemovedReplicaId)
+	if len(addedMembers) == 0 {
 		return status
 	}
 	progress := g.getProgress()
-	remote, matchIndex, isCaughtUp := g.remotes.find(added.ReplicaId), progress[added.ReplicaId].Match, g.isCaughtUp(added, progress)
-	status.isBehind = removed != nil && g.move.isBehind(matchIndex)
-	status.isSilent, status.isRemovedSilent = g.isSilent(added), removed != nil && g.isSilent(removed)
-	if status.stage == statemachine.StageCatchingUp {
-		status.canPromote = isCaughtUp && remote.hasPassedFence && remote.hasStoredEvidence && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor)) &&
-			g.hasWitnessBound(added)
-		status.isProgressing = remote.isSendingSnapshot || (!isCaughtUp && matchIndex > remote.tickMatchIndex)
-		status.isAwaitingDownVoter = (matchIndex > 0 || remote.hasSentFenceProbe) && !remote.hasPassedFence && g.hasDownVoter()
-		status.isLost = g.environment.Directory.IsLost(added.NodeId)
+	status.isBehind = removed != nil && g.move.isBehind(progress[addedMembers[0].ReplicaId].Match)
+	status.isSilent, status.isRemovedSilent = slices.ContainsFunc(addedMembers, g.isSilent), removed != nil && g.isSilent(removed)
+	if status.stage != statemachine.StageCatchingUp {
+		return status
 	}
+	status.canPromote = true
+	for _, added := range addedMembers {
+		remote, matchIndex, isCaughtUp := g.remotes.find(added.ReplicaId), progress[added.ReplicaId].Match, g.isCaughtUp(added, progress)
+		status.canPromote = status.canPromote && isCaughtUp && remote.hasPassedFence && remote.hasStoredEvidence
+		status.isProgressing = status.isProgressing || remote.isSendingSnapshot || (!isCaughtUp && matchIndex > remote.tickMatchIndex)
+		status.isAwaitingDownVoter = status.isAwaitingDownVoter || ((matchIndex > 0 || remote.hasSentFenceProbe) && !remote.hasPassedFence && g.hasDownVoter())
+		status.isLost = status.isLost || g.environment.Directory.IsLost(added.NodeId)
+	}
+	status.canPromote = status.canPromote && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor)) &&
+		!slices.ContainsFunc(addedMembers, func(added *pb.Member) bool { return !g.hasWitnessBound(added) })
 	return status
 }
 
@@ -125,7 +135,7 @@ func (g *Group) updateOutdatedVoter(replicaID uint64, answer *pb.FenceAnswer) {
 		return
 	}
 	voter := g.descriptor.FindMember(replicaID)
-	if voter != nil && g.descriptor.Move.RemovedReplicaId == g.replicaID && answer.Partition.GetEpoch() < g.descriptor.Epoch {
+	if voter != nil && g.descriptor.Move.IsRemoved(g.replicaID) && answer.Partition.GetEpoch() < g.descriptor.Epoch {
 		g.requestSnapshot(voter)
 	}
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -49,14 +50,15 @@ type moveDriver struct {
 	firstContactDeadline uint64
 
 	isLearnerDiskFull bool
-	// confirmableLearnerID is the replica that this leader has added in its term, until it has
-	// told one process that the replica needs no fence.
-	confirmableLearnerID uint64
+	// confirmableLearnerIDs holds each replica that this leader has added in its term, until it has
+	// told one process that the replica needs no fence. The other elements are 0.
+	confirmableLearnerIDs [2]uint64
 	// isLearnerFenced is true if the added replica would wait for a voter that is down.
 	isLearnerFenced bool
 	// isLearnerOutdated is true if the added replica's node cannot enforce read-only.
 	isLearnerOutdated bool
-	witnessBound      witnessBound
+	// witnessBounds is by replica ID, and nil until it has an element.
+	witnessBounds map[uint64]witnessBound
 }
 
 // moveStatus is what the leader observes about a move.
@@ -68,7 +70,7 @@ type moveStatus struct {
 	isRemovedSilent bool
 	// isBehind is true if the added replica replaces another, and lacks moveDriver.requiredIndex.
 	isBehind, isSilent bool
-	// These describe the added replica in StageCatchingUp.
+	// These describe StageCatchingUp. canPromote holds for every added replica, and the other fields for any.
 	canPromote, isProgressing, isLost bool
 	// isAwaitingDownVoter is true if the added replica has its snapshot and is fenced while a voter is down.
 	isAwaitingDownVoter bool
@@ -160,21 +162,32 @@ func (d *moveDriver) hasFullLearnerDisk() bool { return d.isLearnerDiskFull }
 
 func (d *moveDriver) recordFencedLearner() { d.isLearnerFenced = true }
 
-// recordAddition follows this leader's proposal to add the replica.
-func (d *moveDriver) recordAddition(replicaID uint64) { d.confirmableLearnerID = replicaID }
-
-func (d *moveDriver) canConfirm(replicaID uint64) bool { return d.confirmableLearnerID == replicaID }
-
-// takeConfirmation is true once after recordAddition, within its term.
-func (d *moveDriver) takeConfirmation(replicaID uint64) (isConfirmed bool) {
-	isConfirmed = d.canConfirm(replicaID)
-	if isConfirmed {
-		d.confirmableLearnerID = 0
-	}
-	return isConfirmed
+// recordAddition follows this leader's proposal to start move.
+func (d *moveDriver) recordAddition(move *pb.Move) {
+	d.confirmableLearnerIDs = [2]uint64{move.AddedReplicaId, move.SecondAddedReplicaId}
 }
 
-func (d *moveDriver) endTerm() { d.confirmableLearnerID = 0 }
+func (d *moveDriver) canConfirm(replicaID uint64) bool {
+	return slices.Contains(d.confirmableLearnerIDs[:], replicaID)
+}
+
+// takeConfirmation is true once for each replica after recordAddition, within its term.
+func (d *moveDriver) takeConfirmation(replicaID uint64) (isConfirmed bool) {
+	index := slices.Index(d.confirmableLearnerIDs[:], replicaID)
+	if index >= 0 {
+		d.confirmableLearnerIDs[index] = 0
+	}
+	return index >= 0
+}
+
+func (d *moveDriver) endTerm() { clear(d.confirmableLearnerIDs[:]) }
+
+func (d *moveDriver) setWitnessBound(replicaID uint64, bound witnessBound) {
+	if d.witnessBounds == nil {
+		d.witnessBounds = map[uint64]witnessBound{}
+	}
+	d.witnessBounds[replicaID] = bound
+}
 
 func (d *moveDriver) getStartIndex() uint64 { return d.startIndex }
 
@@ -202,6 +215,6 @@ func (d *moveDriver) startTerm(tick, commitIndex uint64) {
 
 // reset forgets what the driver has observed under the previous descriptor.
 func (d *moveDriver) reset(tick, commitIndex uint64) {
-	*d = moveDriver{confirmableLearnerID: d.confirmableLearnerID, startIndex: commitIndex}
+	*d = moveDriver{confirmableLearnerIDs: d.confirmableLearnerIDs, startIndex: commitIndex}
 	d.startStage(tick, commitIndex)
 }

@@ -97,7 +97,7 @@ func NewMissingNotice() *pb.ReplicaControl {
 // requestSnapshot asks for a transfer to recipient, unless one is running or is not due.
 func (g *Group) requestSnapshot(recipient *pb.Member) {
 	remote := g.remotes.find(recipient.ReplicaId)
-	isBeingRemoved := recipient.Role == pb.Role_ROLE_LEARNER && recipient.ReplicaId == g.descriptor.Move.GetRemovedReplicaId()
+	isBeingRemoved := recipient.Role == pb.Role_ROLE_LEARNER && g.descriptor.Move.IsRemoved(recipient.ReplicaId)
 	if !isBeingRemoved && remote.isSnapshotDue(g.environment.Tick) {
 		remote.isSendingSnapshot = true
 		g.effects.addEvent(SnapshotRequest{recipient})
@@ -122,7 +122,7 @@ func (g *Group) FinishSnapshot(request SnapshotRequest, index uint64, err error)
 	remote, tick := g.remotes.find(request.Recipient.ReplicaId), g.environment.Tick
 	remote.isSendingSnapshot, remote.snapshotRetryTick = false, tick+snapshotRetryTicks
 	remote.hasPassedFence = false
-	if remote.replicaID == g.descriptor.Move.GetAddedReplicaId() {
+	if g.descriptor.Move.IsAdded(remote.replicaID) {
 		g.move.recordSnapshot(tick, err, g.descriptor.IsReadOnly)
 	}
 	if err != nil {

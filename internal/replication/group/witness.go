@@ -10,7 +10,7 @@ import (
 // A voter whose node has been up since some moment shows that not every disk of the partition was restored since. That
 // does not hold for the time before the voter was added, so a promotion records how much of its node's uptime counts: as much as of the leader's.
 
-// witnessBound is the Member.UptimeBound of the added replica, as that has answered this leader.
+// witnessBound is the Member.UptimeBound of an added replica, as that has answered this leader.
 type witnessBound struct {
 	value   uint64
 	isKnown bool
@@ -27,12 +27,12 @@ func (g *Group) MeasureWitnessedTime(now time.Time) time.Duration {
 // hasWitnessBound reports whether the leader can promote added, and otherwise asks that replica for its bound.
 // A node of release 0.3.0 has none, and keeps those of other members as unknown fields.
 func (g *Group) hasWitnessBound(added *pb.Member) bool {
-	bound := &g.move.witnessBound
+	bound := g.move.witnessBounds[added.ReplicaId]
 	if bound.isKnown || max(g.environment.FeatureLevel, g.environment.Directory.GetSupportedFeatureLevel(added.NodeId)) < feature.Level2 {
 		return true
 	}
 	if g.environment.Tick >= bound.requestTick {
-		bound.requestTick = g.environment.Tick + 1
+		g.move.setWitnessBound(added.ReplicaId, witnessBound{requestTick: g.environment.Tick + 1})
 		request := &pb.ReplicaControl_WitnessedTime{WitnessedTime: int64(g.MeasureWitnessedTime(g.environment.RoundTime))}
 		g.controls.send(added.NodeId, added.ReplicaId, &pb.ReplicaControl{Kind: request})
 	}
@@ -48,7 +48,7 @@ func (g *Group) answerWitnessedTime(received Received, witnessedTime time.Durati
 
 func (g *Group) recordWitnessBound(replicaID, value uint64) {
 	if g.isAddedLearner(replicaID) {
-		g.move.witnessBound.value, g.move.witnessBound.isKnown = value, true
+		g.move.setWitnessBound(replicaID, witnessBound{value: value, isKnown: true})
 		g.advanceMove()
 	}
 }

@@ -22,7 +22,7 @@ import (
 // 2 and 4 have no majority of the old voters without node 1.
 func TestDemotedReplicaEndsTheJointConfigurationOfTheOthers(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		moving, err := statemachine.StartMove(pb.NewDescriptor(firstPartitionID, position.All(), []uint64{1, 2, 3}), 4, 1)
+		moving, err := statemachine.StartMove(pb.NewDescriptor(firstPartitionID, position.All(), []uint64{1, 2, 3}), &pb.MoveRequest{AddNodeId: 4, RemoveNodeId: 1})
 		require.NoError(t, err)
 		joint := statemachine.EnterJoint(moving)
 		for nodeID := range c.nodes {

@@ -44,41 +44,56 @@ func isJoint(descriptor *pb.Descriptor) bool {
 	})
 }
 
-// StartMove returns the first descriptor of a change that adds a replica on addNodeID and removes
-// the one on removeNodeID. Either may be 0.
-func StartMove(descriptor *pb.Descriptor, addNodeID, removeNodeID uint64) (*pb.Descriptor, error) {
-	partitionID, removed := descriptor.PartitionId, descriptor.FindMemberOnNode(removeNodeID)
+// StartMove returns the first descriptor of the change that request names.
+func StartMove(descriptor *pb.Descriptor, request *pb.MoveRequest) (next *pb.Descriptor, err error) {
+	hasSecond := request.SecondAddNodeId != 0 || request.SecondRemoveNodeId != 0
 	switch {
 	case descriptor.Move != nil:
-		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d has a move in progress", partitionID)
-	case descriptor.FindMemberOnNode(addNodeID) != nil:
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d already has a replica on node %d", partitionID, addNodeID)
-	case removed == nil && (removeNodeID != 0 || addNodeID == 0):
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no replica on node %d", partitionID, removeNodeID)
-	case addNodeID == 0 && len(descriptor.Members) <= pb.ReplicationFactor:
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has %d replicas, so none can be removed without a replacement",
-			partitionID, len(descriptor.Members))
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d has a move in progress", descriptor.PartitionId)
+	case hasSecond && request.AddNodeId|request.SecondAddNodeId != 0 && request.RemoveNodeId|request.SecondRemoveNodeId != 0:
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "a move of two replicas of partition %d must only add or only remove", descriptor.PartitionId)
 	}
-	next := cloneWithNextEpoch(descriptor)
-	next.Move = &pb.Move{RemovedReplicaId: removed.GetReplicaId()}
-	if addNodeID == 0 {
-		next.FindMemberOnNode(removeNodeID).Role = pb.Role_ROLE_OUTGOING_VOTER
-		return next, nil
+	next, move := cloneWithNextEpoch(descriptor), &pb.Move{}
+	move.AddedReplicaId, move.RemovedReplicaId, err = changeMembers(next, request.AddNodeId, request.RemoveNodeId)
+	if err == nil && hasSecond {
+		move.SecondAddedReplicaId, move.SecondRemovedReplicaId, err = changeMembers(next, request.SecondAddNodeId, request.SecondRemoveNodeId)
 	}
-	next.Move.AddedReplicaId = next.NextReplicaId
-	next.Members = append(next.Members, &pb.Member{ReplicaId: next.NextReplicaId, NodeId: addNodeID, Role: pb.Role_ROLE_LEARNER})
-	next.NextReplicaId++
+	if err != nil {
+		return nil, err
+	}
+	next.Move = move
 	return next, nil
 }
 
-// EnterJoint promotes the added replica and demotes the removed one in one joint configuration.
+// changeMembers gives next a learner on addNodeID. If that is 0, it makes the voter on removeNodeID outgoing. A returned ID is 0 if its node ID is.
+func changeMembers(next *pb.Descriptor, addNodeID, removeNodeID uint64) (addedReplicaID, removedReplicaID uint64, err error) {
+	partitionID, removed := next.PartitionId, next.FindMemberOnNode(removeNodeID)
+	switch {
+	case next.FindMemberOnNode(addNodeID) != nil:
+		return 0, 0, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d already has a replica on node %d", partitionID, addNodeID)
+	case (removed == nil || removed.Role != pb.Role_ROLE_VOTER) && (removeNodeID != 0 || addNodeID == 0):
+		return 0, 0, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no replica on node %d", partitionID, removeNodeID)
+	case addNodeID == 0 && next.CountVoters() <= pb.ReplicationFactor:
+		return 0, 0, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has %d replicas, so none can be removed without a replacement",
+			partitionID, next.CountVoters())
+	case addNodeID == 0:
+		removed.Role = pb.Role_ROLE_OUTGOING_VOTER
+	default:
+		addedReplicaID = next.NextReplicaId
+		next.Members = append(next.Members, &pb.Member{ReplicaId: addedReplicaID, NodeId: addNodeID, Role: pb.Role_ROLE_LEARNER})
+		next.NextReplicaId++
+	}
+	return addedReplicaID, removed.GetReplicaId(), nil
+}
+
+// EnterJoint promotes the added replicas and demotes the removed one in one joint configuration.
 func EnterJoint(descriptor *pb.Descriptor) *pb.Descriptor {
 	next := cloneWithNextEpoch(descriptor)
 	for _, member := range next.Members {
-		switch member.ReplicaId {
-		case next.Move.AddedReplicaId:
+		switch {
+		case next.Move.IsAdded(member.ReplicaId):
 			member.Role = pb.Role_ROLE_INCOMING_VOTER
-		case next.Move.RemovedReplicaId:
+		case next.Move.IsRemoved(member.ReplicaId):
 			member.Role = pb.Role_ROLE_OUTGOING_VOTER
 		}
 	}
@@ -103,7 +118,7 @@ func LeaveJoint(descriptor *pb.Descriptor) *pb.Descriptor {
 	return next
 }
 
-// EndMove removes the learner, which finishes a move or rolls it back.
+// EndMove removes the learners, which finishes a move or rolls it back.
 func EndMove(descriptor *pb.Descriptor) *pb.Descriptor {
 	next := cloneWithNextEpoch(descriptor)
 	next.Members, next.Move = next.ListVoters(), nil
@@ -136,6 +151,18 @@ func BuildConfChange(current, next *pb.Descriptor) *raftpb.ConfChangeV2 {
 		}
 	}
 	return change
+}
+
+// DivideConfChange returns the changes that Raft must apply for a result of BuildConfChange. Raft would enter a joint configuration,
+// and leave it by an entry of its own, for a change of two learners. They are no part of a quorum, so they change one by one.
+func DivideConfChange(change *raftpb.ConfChangeV2) (parts []*raftpb.ConfChangeV2) {
+	if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit || len(change.Changes) <= 1 {
+		return []*raftpb.ConfChangeV2{change}
+	}
+	for singles := range slices.Chunk(change.Changes, 1) {
+		parts = append(parts, &raftpb.ConfChangeV2{Changes: singles})
+	}
+	return parts
 }
 
 // BuildConfState returns the Raft configuration that descriptor describes.

@@ -132,7 +132,7 @@ func TestWriteProposedBeforeSplitIsRejected(t *testing.T) {
 }
 
 func TestJointQuorumNeedsBothMajorities(t *testing.T) {
-	learning, err := StartMove(pb.NewDescriptor(testPartitionID, position.All(), []uint64{1, 2, 3}), 4, 1)
+	learning, err := StartMove(pb.NewDescriptor(testPartitionID, position.All(), []uint64{1, 2, 3}), &pb.MoveRequest{AddNodeId: 4, RemoveNodeId: 1})
 	require.NoError(t, err)
 	for downNodes, expected := range map[[2]uint64]bool{{1, 4}: true, {1, 2}: false, {4, 2}: false, {2, 0}: true} {
 		actual := HasQuorum(EnterJoint(learning), func(member *pb.Member) bool { return member.NodeId != downNodes[0] && member.NodeId != downNodes[1] })
@@ -146,5 +146,22 @@ func TestRebuildSkipsTheVersionsOfEachTimelineThatTheSurvivorMissed(t *testing.T
 	require.Equal(t, uint64(initialVersion+timelineVersionGap), first.applied.NextVersion)
 	for _, survivor := range []*State{state, first} {
 		require.Equal(t, uint64(initialVersion+3*timelineVersionGap), rebuildInTimeline(t, survivor, position.All(), 3).applied.NextVersion)
+	}
+}
+
+func TestMoveOfTwoReplicasOnlyAddsOrOnlyRemovesDistinctOnes(t *testing.T) {
+	for _, test := range []struct {
+		voterIDs []uint64
+		request  *pb.MoveRequest
+	}{
+		{[]uint64{1, 2, 3}, &pb.MoveRequest{AddNodeId: 4, SecondAddNodeId: 4}},
+		{[]uint64{1, 2, 3}, &pb.MoveRequest{SecondAddNodeId: 4}},
+		{[]uint64{1, 2, 3}, &pb.MoveRequest{AddNodeId: 4, RemoveNodeId: 1, SecondAddNodeId: 5}},
+		{[]uint64{1, 2, 3, 4}, &pb.MoveRequest{RemoveNodeId: 1, SecondRemoveNodeId: 2}},
+		{[]uint64{1, 2, 3, 4, 5}, &pb.MoveRequest{RemoveNodeId: 1, SecondRemoveNodeId: 1}},
+		{[]uint64{1, 2, 3, 4, 5}, &pb.MoveRequest{RemoveNodeId: 1, SecondAddNodeId: 6}},
+	} {
+		_, err := StartMove(pb.NewDescriptor(testPartitionID, position.All(), test.voterIDs), test.request)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "%v: %v", test.request, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 func TestMoveDemotesOnlyOnceTheAddedReplicaHoldsItsPromotion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		moving, err := statemachine.StartMove(pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3}), 4, 3)
+		moving, err := statemachine.StartMove(pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3}), &pb.MoveRequest{AddNodeId: 4, RemoveNodeId: 3})
 		require.NoError(t, err)
 		joint := statemachine.EnterJoint(moving)
 		newChange := func(messageType raftpb.MessageType, index uint64, next *pb.Descriptor) *raftpb.Message {
