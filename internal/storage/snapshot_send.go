@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -93,9 +95,12 @@ type snapshotSender struct {
 	frameIndex uint64
 	// recordCount counts the records that FinishBlock has taken for the current segment.
 	recordCount int
+	// readErr is the error that has ended the current segment early.
+	readErr error
 }
 
-// sendSegment sends the part of source in interval, as one or more segments.
+// sendSegment sends the part of source in interval, as one or more segments. If a block is unreadable, it ends a
+// segment before that block and then fails, so that a replica with other damage can resume the transfer.
 func (s *snapshotSender) sendSegment(ctx context.Context, source *segment, interval position.Interval) error {
 	changedBytes, _ := source.sumDeltaBytes()
 	for !interval.IsEmpty() {
@@ -104,7 +109,7 @@ func (s *snapshotSender) sendSegment(ctx context.Context, source *segment, inter
 		case source.file == nil:
 			err = s.sendRows(ctx, interval)
 		case changedBytes == 0 && !source.isCut() && interval == source.span.Interval:
-			err = s.sendStoredFile(ctx, source)
+			end, err = s.sendStoredFile(ctx, source)
 		default:
 			end, err = s.sendMergedFile(ctx, source, interval)
 		}
@@ -113,7 +118,7 @@ func (s *snapshotSender) sendSegment(ctx context.Context, source *segment, inter
 		}
 		s.appendBound(interval.Start)
 		s.frame, interval.Start = end.AppendEncoded(s.frame), end
-		if err := s.sendFrame(frameSegmentEnd); err != nil {
+		if err := cmp.Or(s.sendFrame(frameSegmentEnd), s.readErr); err != nil {
 			return err
 		}
 	}
@@ -129,33 +134,44 @@ func (s *snapshotSender) sendRows(ctx context.Context, interval position.Interva
 		})})
 }
 
-// sendStoredFile sends the file of source, all of whose records are live.
-func (s *snapshotSender) sendStoredFile(ctx context.Context, source *segment) error {
+// deferReadError returns err, unless it is a read error that sendSegment can return after the current segment.
+func (s *snapshotSender) deferReadError(err error, hasBlocks bool) error {
+	if _, isUnreadable := errors.AsType[*unreadableError](err); !isUnreadable || !hasBlocks {
+		return err
+	}
+	s.readErr = err
+	return nil
+}
+
+// sendStoredFile sends the file of source, all of whose records are live, and returns the end of the sent blocks.
+func (s *snapshotSender) sendStoredFile(ctx context.Context, source *segment) (end position.Position, err error) {
 	reader := s.view.reader.files.AcquireReader()
 	defer reader.Release()
 	blockIndex, limit, err := reader.Reset(source.file, position.All())
-	err = newUnreadableError(source.span.Interval, err)
+	end, err = source.span.Interval.End, newUnreadableError(source.span.Interval, err)
 	fillFrame := func() error {
 		for ; blockIndex < limit && len(s.frame) < blockfile.MaxReadSize; blockIndex++ {
 			data, _, err := reader.ReadStored(blockIndex)
 			if err != nil {
-				return newUnreadableError(reader.GetIndex().GetBounds(blockIndex).Intersect(source.span.Interval), err)
+				end = reader.GetIndex().GetBound(blockIndex)
+				return s.deferReadError(newUnreadableError(reader.GetIndex().GetBounds(blockIndex).Intersect(source.span.Interval), err), blockIndex > 0)
 			}
 			s.appendBound(reader.GetIndex().GetBound(blockIndex))
 			s.frame = append(s.frame, data...)
 		}
 		return nil
 	}
-	for err == nil && blockIndex < limit {
+	for err == nil && s.readErr == nil && blockIndex < limit {
 		err = s.view.reader.runner.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame)
 		if err == nil {
 			err = s.sendFrame(frameBlocks)
 		}
 	}
 	if err != nil {
-		return err
+		return end, err
 	}
-	return s.sendTable(reader.GetTable())
+	table, codes := reader.GetTable()
+	return end, s.sendTable(table, codes)
 }
 
 // sendMergedFile sends the first records of interval as a rewrite would store them, and returns their end. Rows would
@@ -170,7 +186,7 @@ func (s *snapshotSender) sendMergedFile(ctx context.Context, source *segment, in
 	sendBlocks := func() error { return s.sendFrame(frameBlocks) }
 	w := walker{class: admission.ClassRepair, sliceBytes: blockfile.MaxReadSize, afterSlice: sendBlocks}
 	end, err = r.encodeRecords(ctx, s.view.openCursor(interval), table, w, func() bool { return false })
-	if err != nil {
+	if err := s.deferReadError(err, s.recordCount > 0); err != nil {
 		return end, err
 	}
 	if err := block.CheckRecordCount(s.recordCount, r.recordCount); err != nil {

@@ -40,4 +40,4 @@ With damage that nobody can repair, 42 of 42 runs returned to service; 35 did be
 **Cost:** after a transient read error that no snapshot repairs, a replica reopens up to 8 s later, or 40 s after a failed transfer. It leads up to 3 s later, and without a quorum repairs a peer up to 40 s later.
 An independent test damaged the same block on all three replicas: one read then stopped the partition for 78 to 84 s, against 18 to 22 s before.
 
-**Replaced:** [patches](../decisions/block-patches.md) close those cases, and the delays and the early end of a segment are gone.
+**Replaced:** [patches](../decisions/block-patches.md) close those cases, and the delays are gone. The early end of a segment remains for feature level 1.

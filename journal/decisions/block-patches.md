@@ -66,10 +66,21 @@ In 120 seeds, 1,986 patches passed the comparison: 243 from a peer that was behi
 one had the same block damaged everywhere, and in the other the only intact copy lacked 37 writes of the file.
 On processes, six clusters with concurrent adds to three different damaged blocks were repaired within 0.6 to 26 s, and lost no write.
 
+## Beside release 0.3.0
+
+At feature level 1 a peer may not serve patches, so the replica leaves service. We expected that replicas which are all damaged would then wait for level 2. They do not, if they are upgraded: in 30 of 30 runs in virtual time, they patched each other.
+The gap was a cluster in which exactly one damaged replica is upgraded, since that one refused every snapshot. On processes, three of four such clusters were unrepaired after almost 5 minutes, while release 0.3.0 alone took 70 to 142 s.
+
+| Option | Result |
+| --- | --- |
+| Read a patch as a page, which 0.3.0 serves | Not built. It needs a quorum, and a second guard against forks |
+| Restore the staggered delays of 0.3.0 | Not needed, since an upgraded replica knows its damage and can stay in service |
+| **End a snapshot's segment before the damage again, and send one such snapshot every 20 s** | Chosen, only at level 1. The refusal of the next attempt transfers the leadership |
+
+On processes, 24 of 24 clusters were then repaired, in 18 to 227 s. The upgraded replica is rebuilt only when a read or a comparison next reaches its damage, and keeps its alarm until then.
+
 ## Still open
 
 - If the same block is damaged everywhere, a write that is the first to read it stops every replica. They would have to agree to skip it, although an absent one may have applied and answered it.
 - A file with a block that no replica can read is never rewritten, so it keeps deleted values. Dropping the block needs a stored marker for a lost interval, which every page, snapshot and export would have to honour.
 - A peer whose last write has left the deduplication table serves no patch. The history would admit it, but cannot see a fork within a term, and the patch would then spread to every replica. We kept the outage.
-- At feature level 1 a peer may not serve patches, so the replica leaves service. We expected that replicas which are all damaged would then wait for level 2. They do not: each verifies and patches its data once it has reopened, in 30 of 30 runs in virtual time.
-  The gap is a cluster in which exactly one damaged replica is upgraded. On processes, three of four such clusters were unrepaired after almost 5 minutes, while two of release 0.3.0 and two with two upgraded nodes took 70 to 142 s, measured every 70 s.

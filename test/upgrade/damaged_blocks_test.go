@@ -15,7 +15,6 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -54,11 +53,25 @@ func checkRepair(t *testing.T, cluster *testcluster.Cluster) error {
 	return nil
 }
 
-// The release serves no patch, and this build sends no snapshot up to a damaged block.
+// The release serves no patch, so each damaged replica must resume the other's snapshot.
 func TestDamagedReplicasOfBothBuildsRepairEachOther(t *testing.T) {
 	t.Parallel()
-	// Without the upgrade, the repair takes about 85 s.
-	const repairTimeout = 90 * time.Second
+	for name, blockIndexes := range map[string][]int{
+		"upgraded replica has the earlier damage": {1, 3},
+		"upgraded replica has the later damage":   {3, 1},
+		"every replica is damaged":                {3, 1, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkRepairDuringUpgrade(t, blockIndexes)
+		})
+	}
+}
+
+// checkRepairDuringUpgrade upgrades the first node, and damages one block on a node for each of blockIndexes. A third node without damage loses its disk.
+func checkRepairDuringUpgrade(t *testing.T, blockIndexes []int) {
+	// A round of turns takes about 80 s, and a repair can need several.
+	const repairTimeout = 8 * time.Minute
 	last, current := getBuilds(t)
 	cluster := testcluster.Start(t, localcluster.Config{Binary: last.binary, NodeCount: 3, PartitionCount: 1})
 	keys, values := testcluster.MakeKeys("key", 8), testcluster.MakeTraceableValues(8, 100<<10)
@@ -74,17 +87,29 @@ func TestDamagedReplicasOfBothBuildsRepairEachOther(t *testing.T) {
 	require.NoError(t, nodes[0].Terminate())
 	startNode(t, nodes[0], current)
 	testcluster.WaitUntil(t, "the upgraded node has caught up", func() bool { return checkRepair(t, cluster) == nil })
-	killNodes(t, nodes[2])
-	require.NoError(t, os.RemoveAll(nodes[2].DataDirectory))
-	damageValue(t, nodes[0], values[3])
-	damageValue(t, nodes[1], values[1])
-	require.NoError(t, nodes[2].Start(t.Context()))
+	losesDisk := len(blockIndexes) < len(nodes)
+	if losesDisk {
+		killNodes(t, nodes[2])
+		require.NoError(t, os.RemoveAll(nodes[2].DataDirectory))
+	}
+	for index, blockIndex := range blockIndexes {
+		damageValue(t, nodes[index], values[blockIndex])
+	}
+	if losesDisk {
+		require.NoError(t, nodes[2].Start(t.Context()))
+	}
 	require.Error(t, checkRepair(t, cluster))
-	time.Sleep(repairTimeout)
-	knownissue.ExpectFailure(t, checkRepair(t, cluster))
-
-	upgradeAtOnce(t, cluster, current)
-	testcluster.WaitUntil(t, "the upgraded nodes repair each other", func() bool { return checkRepair(t, cluster) == nil })
+	// A comparison reads the damage, which stops the replicas that still have any. So it waits until all are in service.
+	startTime := time.Now()
+	for {
+		status, err := cluster.Admin.GetStatus(t.Context())
+		if err == nil && status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount == 0 && checkRepair(t, cluster) == nil {
+			break
+		}
+		require.Less(t, time.Since(startTime), repairTimeout, "the replicas are not repaired: %v, %+v", err, status)
+		time.Sleep(time.Second)
+	}
+	t.Logf("repaired after %v", time.Since(startTime))
 	for index, key := range keys {
 		record, err := cluster.Client.Get(t.Context(), []byte(key))
 		require.NoError(t, err)

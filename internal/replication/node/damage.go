@@ -40,6 +40,8 @@ type damageState struct {
 	isRepairing           bool
 	// transferTick is the first tick at which a refusal may transfer the leadership.
 	transferTick uint64
+	// prefixTicks holds, by node ID, the first tick at which that node gets another snapshot up to the damage.
+	prefixTicks map[uint64]uint64
 	// storedState is nil, or the state that the store holds of a corrupt replica. A failed applier has a later, incomplete one.
 	storedState *statemachine.State
 }
@@ -161,6 +163,22 @@ func (d damageRepairer) checkWrite(r *replica, request *pb.WriteRequest) error {
 	if run := request.Run; readsDamage || (run != nil && (hasHolds || run.IfAbsent) && intervals.Overlaps(run.Interval())) {
 		return d.refuse(r, "the write")
 	}
+	return nil
+}
+
+// checkSnapshot refuses a snapshot that would reach the damage. At feature level 1, it admits one attempt for each turn as the
+// leader: a peer of release 0.3.0 serves no patch, so the replicas can repair another only by resuming each other's snapshots.
+func (d damageRepairer) checkSnapshot(r *replica, recipientNodeID uint64) error {
+	state, environment := &r.damage, &d.loop.environment
+	switch {
+	case state.intervals.IsEmpty():
+		return nil
+	case environment.FeatureLevel >= feature.Level2 || environment.Tick < state.prefixTicks[recipientNodeID]:
+		return d.refuse(r, "the snapshot")
+	case state.prefixTicks == nil:
+		state.prefixTicks = map[uint64]uint64{}
+	}
+	state.prefixTicks[recipientNodeID] = environment.Tick + damagedTransferTicks
 	return nil
 }
 

@@ -29,7 +29,7 @@ func (t snapshotTransfers) isPeerAlive(nodeID uint64, period time.Duration) bool
 }
 
 // send transfers source, unless err says why it could not be opened, and reports the result to the loop.
-func (t snapshotTransfers) send(r *replica, request group.SnapshotRequest, source statemachine.Snapshot, err error) {
+func (t snapshotTransfers) send(r *replica, request group.SnapshotRequest, hasKnownDamage bool, source statemachine.Snapshot, err error) {
 	config, index, isCurrent := t.config, source.State.GetApplied().GetIndex(), false
 	if err == nil {
 		sender := snapshot.Sender{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, IsPeerAlive: t.isPeerAlive,
@@ -39,7 +39,8 @@ func (t snapshotTransfers) send(r *replica, request group.SnapshotRequest, sourc
 		})
 		err = errors.Join(err, source.View.Close())
 	}
-	if errors.Is(err, snapshot.ErrRead) {
+	// A report would take the replica out of service at feature level 1, although the next sender needs its vote.
+	if errors.Is(err, snapshot.ErrRead) && !hasKnownDamage {
 		err = t.reportReadError(r, err)
 	}
 	if err == nil && !isCurrent {
