@@ -105,7 +105,7 @@ type Report struct {
 	FailedReadCount              int64   `json:"failed_reads"`
 
 	SlowWrites SlowWrites `json:"slow_writes"`
-	// WriterP99s is sorted.
+	// WriterP99s has the order of --writers.
 	WriterP99s []float64    `json:"write_p99_ms_by_writer"`
 	Timeline   []Period     `json:"timeline"`
 	Export     ExportReport `json:"export"`
@@ -203,7 +203,7 @@ func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
 	r.SlowWrites = summarizeSlowWrites(m)
-	r.WriterP99s, r.Timeline = slices.Sorted(slices.Values(m.WriterP99s)), summarizeTimeline(m, r.Parameters.PeriodLength)
+	r.WriterP99s, r.Timeline = m.WriterP99s, summarizeTimeline(m, r.Parameters.PeriodLength)
 	r.Page, r.Listing = summarizeLatency(m.PageLatency), summarizeLatency(m.ListingLatency)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
 	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
