@@ -14,6 +14,9 @@ type Replicator struct {
 	commitIndex, syncedIndex uint64
 	// standbyResumeTick is the first tick at which a follower may be a standby.
 	standbyResumeTick uint64
+	// followerReadCount counts the followers' unanswered read barriers. Raft may drop some, so it expires at followerReadEndTick.
+	followerReadCount   int
+	followerReadEndTick uint64
 }
 
 // replicatorHost is the group of a Replicator.
@@ -25,6 +28,10 @@ type replicatorHost interface {
 
 // send takes any message but a follower's acknowledgement.
 func (r *Replicator) send(recipient *remoteReplica, message *raftpb.Message) {
+	// A follower cannot have been told of a commit beyond syncedIndex, so its read then depends on later appends.
+	if message.GetType() == raftpb.MsgReadIndexResp && message.GetIndex() <= r.syncedIndex {
+		r.followerReadCount = max(r.followerReadCount-1, 0)
+	}
 	if recipient.isStandby {
 		isDeferred := r.deferToStandby(recipient, message)
 		if isDeferred {
