@@ -16,10 +16,6 @@ const (
 	// kernel closes the sockets of a killed process only after it has freed the memory, which takes 0.2 ms for each MiB.
 	gcInterval    = 8 * time.Second
 	minGCHeadroom = 56 << 20
-	// Headroom that lasts for staleHeadroomAge is from a past load, and must not grow the heap by over maxStaleGrowth. Each new
-	// huge page stops the goroutine that touches it, for 4 ms in a virtual machine whose host takes back free memory.
-	staleHeadroomAge = gcInterval * 5 / 4
-	maxStaleGrowth   = 16 << 20
 )
 
 // gcTuner lets the garbage of gcInterval accumulate between collections, each of which delays writes: the live
@@ -30,8 +26,6 @@ type gcTuner struct {
 	// allocatedSize is the total at tuneTime.
 	allocatedSize uint64
 	tuneTime      time.Time
-	// staleTimer may be nil.
-	staleTimer *time.Timer
 }
 
 // tune adjusts the setting now and after every later collection.
@@ -45,30 +39,8 @@ func (t *gcTuner) tune() {
 		t.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	t.scheduleStaleCollection(headroom, readHeapGrowth, runtime.GC)
 	// An object with a pointer shares its allocation with no other, so the next collection frees it.
 	runtime.AddCleanup(new(*byte), (*gcTuner).tune, t)
-}
-
-// scheduleStaleCollection replaces the previous schedule. No collection would lower a headroom of minGCHeadroom.
-func (t *gcTuner) scheduleStaleCollection(headroom uint64, readGrowth func() int64, collect func()) {
-	if t.staleTimer != nil {
-		t.staleTimer.Stop()
-	}
-	if headroom > minGCHeadroom {
-		t.staleTimer = time.AfterFunc(staleHeadroomAge, func() {
-			if readGrowth() > maxStaleGrowth {
-				collect()
-			}
-		})
-	}
-}
-
-// readHeapGrowth returns the bytes by which the next collection's goal exceeds the resident heap.
-func readHeapGrowth() int64 {
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
-	runtimemetrics.Read(samples)
-	return int64(samples[0].Value.Uint64()) - int64(samples[1].Value.Uint64()+samples[2].Value.Uint64())
 }
 
 // computeGCHeadroom takes the bytes that were allocated in duration.

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,32 +27,4 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		require.Equal(t, expected, computeGCHeadroom(2*rate, 2*time.Second, maxHeadroom), "%d bytes/s", rate)
 	}
 	require.EqualValues(t, 32<<20, computeGCHeadroom(0, time.Second, 32<<20), "on the smallest node")
-}
-
-func TestCollectionIsForcedOnlyIfStaleHeadroomWouldGrowTheHeap(t *testing.T) {
-	const largeSize = 500 << 20
-	for name, test := range map[string]struct {
-		headroom      uint64
-		growth        int64
-		expectedCount int32
-	}{
-		"heap would grow":   {headroom: largeSize, growth: largeSize / 2, expectedCount: 1},
-		"heap is resident":  {headroom: largeSize, growth: -1},
-		"smallest headroom": {headroom: minGCHeadroom, growth: minGCHeadroom},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var tuner gcTuner
-			var forcedCount atomic.Int32
-			readGrowth, collect := func() int64 { return test.growth }, func() { forcedCount.Add(1) }
-			for range 5 {
-				tuner.scheduleStaleCollection(largeSize, readGrowth, collect)
-				time.Sleep(gcInterval)
-			}
-			require.Zero(t, forcedCount.Load(), "%s, under a steady load", name)
-
-			tuner.scheduleStaleCollection(test.headroom, readGrowth, collect)
-			time.Sleep(time.Hour)
-			require.Equal(t, test.expectedCount, forcedCount.Load(), "%s, after the load", name)
-		})
-	}
 }

@@ -20,8 +20,6 @@ const (
 	// maxCallsPerConnection bounds the unanswered requests of one connection.
 	maxCallsPerConnection = 16384
 	overloadDelay         = 20 * time.Millisecond
-	// handlerFrameSize results in a stack of 16 KiB.
-	handlerFrameSize = 8 << 10
 )
 
 // methodHandler starts a request. Unless it returns an error, it must reply exactly once.
@@ -194,7 +192,6 @@ func (c *serverConn) runHandler(callID uint64, body []byte, handle func(context.
 	c.mu.Unlock()
 	c.server.goroutines.Go(func() {
 		defer c.conn.budget.releaseHandler(size)
-		growStack(-1)
 		response, err := handle(ctx)
 		if c.queueResult(callID, response, err) {
 			c.sender.Flush()
@@ -212,17 +209,4 @@ func (c *serverConn) cancelCall(callID uint64) {
 	if cancel != nil {
 		cancel()
 	}
-}
-
-// growStack gives a new goroutine the stack that a read of the store needs. Growing it during that read would adjust
-// every frame, several times. The caller passes a negative index, so that the frame is reserved but never cleared.
-//
-//go:noinline
-func growStack(index int) byte {
-	if index < 0 {
-		return 0
-	}
-	var frame [handlerFrameSize]byte
-	frame[index] = 1
-	return frame[0]
 }
