@@ -55,4 +55,4 @@ The first version derived a negative size from an invalid `--memory`, and panick
 The first `night` of the last guest had 10.4 against 7.3 and 7.5. Its nodes shortened their period, and gave 252 thousand records per CPU-second against 348 and 323.
 
 I suspect that the host backs such a guest's memory at its first use, so that one fault of 2 MiB takes milliseconds. Only the first of those runs timed the faults, and no first run with small pages had a quiet host.
-The headroom is recomputed only at a collection, so after a bulk load a night's heap grows into unused memory for up to two minutes. Lowering it sooner, or touching the heap ahead of its use outside the loop, was not tried.
+The headroom is recomputed only at a collection, so after a bulk load a night's heap grows into unused memory for up to two minutes. [Lowering it sooner](last-percent.md#dropped) showed no gain on a quiet guest, although such a fault did take 4 ms on another. Touching the heap ahead of its use outside the loop was not tried.
