@@ -9,7 +9,7 @@ linters:
     presets: [std-error-handling]
     rules:
       # Test helpers, exported only for other test packages.
-      - {path: ^test/jobtest/, linters: [revive], text: should have comment}
+      - {path: "^test/(jobtest|recoverytest)/", linters: [revive], text: should have comment}
 formatters:
   enable: [gofmt]
 run:

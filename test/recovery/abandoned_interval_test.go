@@ -10,23 +10,24 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 // The cluster must be restarted, frozen and checked until its records are in another one.
 func TestAbandonedIntervalBlocksNoAdministration(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		c.splitFirstPartition()
-		right := c.fetchStatus().Partitions[1]
-		for index, voterID := range c.voterIDs {
-			c.movePartition(right.ID, voterID, c.spareIDs[index])
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		c.SplitFirstPartition()
+		right := c.FetchStatus().Partitions[1]
+		for index, voterID := range c.VoterIDs {
+			c.MovePartition(right.ID, voterID, c.SpareIDs[index])
 		}
-		c.stopNodes(c.voterIDs...)
+		c.StopNodes(c.VoterIDs...)
 		time.Sleep(10 * time.Second)
 		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
 		require.NoError(c, err)
 		require.Len(c, c.GetStatusAfter(time.Minute).AbandonedPartitionIDs, 1)
 
-		risks, err := c.Admin.CheckStop(c.Context(), c.spareIDs[:1])
+		risks, err := c.Admin.CheckStop(c.Context(), c.SpareIDs[:1])
 		require.NoError(c, err)
 		assert.Empty(c, risks)
 

@@ -11,11 +11,12 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // getDownMessage returns the message of the problem "down" of a node.
-func (c *testCluster) getDownMessage(operator *admin.Client, nodeID uint64) string {
+func (c *recoveryCluster) getDownMessage(operator *admin.Client, nodeID uint64) string {
 	status, err := operator.GetStatus(c.Context())
 	require.NoError(c, err)
 	index := slices.IndexFunc(status.Problems, func(p health.Problem) bool { return p.Kind == health.KindDown && p.NodeID == nodeID })
@@ -25,15 +26,15 @@ func (c *testCluster) getDownMessage(operator *admin.Client, nodeID uint64) stri
 
 func TestStatusNamesTheOtherNodeAtTheAddressOfADownNode(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		getSeed  func(*testCluster) string
+		getSeed  func(*recoveryCluster) string
 		expected string
 	}{
-		"empty node":    {func(*testCluster) string { return "n2:7400" }, "a node that has not joined a cluster"},
-		"other cluster": {(*testCluster).StartOtherCluster, "a node of another cluster"},
+		"empty node":    {func(*recoveryCluster) string { return "n2:7400" }, "a node that has not joined a cluster"},
+		"other cluster": {(*recoveryCluster).StartOtherCluster, "a node of another cluster"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := startCluster(t)
+				c := recoverytest.Start[recoveryCluster](t)
 				operator := admin.New(admin.Config{Endpoints: []string{"n0:7400"}, Network: c.Network.StartHost("second-operator")})
 				defer operator.Close()
 				node := c.Nodes[2]
@@ -54,16 +55,16 @@ func TestStatusNamesTheOtherNodeAtTheAddressOfADownNode(t *testing.T) {
 }
 
 func TestStatusOfAnOutdatedNodeNamesASuccessorAtAKnownAddress(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		const outdatedID = 3
-		replacedID := c.addNode()
+		replacedID := c.AddNode()
 		time.Sleep(10 * time.Second) // Node 3 saves the directory with node 4.
-		c.stopNodes(outdatedID)
-		c.restartOnDisks([]uint64{replacedID}, virtualcluster.NewDisk())
+		c.StopNodes(outdatedID)
+		c.RestartOnDisks([]uint64{replacedID}, virtualcluster.NewDisk())
 		c.WaitForReadiness(c.Nodes[replacedID-1], http.StatusOK)
-		c.stopNodes(1, 2)
+		c.StopNodes(1, 2)
 		c.BlockLinks("n2", "n3")
-		c.startNodes(outdatedID)
+		c.StartNodes(outdatedID)
 		operator := admin.New(admin.Config{Endpoints: []string{"n2:7400"}, Network: c.Network.StartHost("second-operator")})
 		defer operator.Close()
 		require.Contains(c, c.getDownMessage(operator, replacedID), "node 5 answers at its address n3:7400")

@@ -13,6 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -21,7 +22,7 @@ import (
 func TestControllerBehindABlockedPortIsReplacedBesideADeadNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const nodeCount = 5
-		c := startClusterOfSize(t, nodeCount, 10)
+		c := recoverytest.StartOfSize[recoveryCluster](t, nodeCount, 10)
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "1m"))
 		controllerID := c.GetStatusAfter(0).SystemPartition.Leader
 		deadIndex := controllerID % nodeCount
@@ -41,7 +42,7 @@ func TestNodeBehindAWrongMTUIsNamedAndLosesItsReplicas(t *testing.T) {
 		t.Run(direction, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const nodeCount = 5
-				c := startClusterOfSize(t, nodeCount, 10)
+				c := recoverytest.StartOfSize[recoveryCluster](t, nodeCount, 10)
 				require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "10s"))
 				status := c.GetStatusAfter(5 * time.Second)
 				faultyIndex := status.SystemPartition.Leader % nodeCount
@@ -67,10 +68,10 @@ func TestNodeBehindAWrongMTUIsNamedAndLosesItsReplicas(t *testing.T) {
 func TestWrongMTUBetweenTwoNodesIsNamedAndSeparatesTheirReplicas(t *testing.T) {
 	for name, isBidirectional := range map[string]bool{"from the leader": false, "both directions": true} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+			recoverytest.Run(t, 4, func(c *recoveryCluster) {
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "20s"))
-				leaderID, followerID := c.voterIDs[0], c.voterIDs[1]
-				require.NoError(c, c.Admin.TransferLeader(c.Context(), c.partitionID, leaderID))
+				leaderID, followerID := c.VoterIDs[0], c.VoterIDs[1]
+				require.NoError(c, c.Admin.TransferLeader(c.Context(), c.PartitionID, leaderID))
 				leaderHost, followerHost, limits := fmt.Sprint("n", leaderID-1), fmt.Sprint("n", followerID-1), simnet.LinkLimits{MaxWriteSize: 1400}
 				c.Network.LimitLink(leaderHost, followerHost, limits)
 				if isBidirectional {
@@ -79,7 +80,7 @@ func TestWrongMTUBetweenTwoNodesIsNamedAndSeparatesTheirReplicas(t *testing.T) {
 				putAndFetchStatus := func() *admin.Status {
 					_, err := c.Store.Put(c.Context(), []byte("key"), make([]byte, 8<<10))
 					require.NoError(c, err)
-					return c.fetchStatus()
+					return c.FetchStatus()
 				}
 				c.WaitUntil("the status names the link", func() bool {
 					problems := virtualcluster.ListProblems(putAndFetchStatus())
@@ -88,7 +89,7 @@ func TestWrongMTUBetweenTwoNodesIsNamedAndSeparatesTheirReplicas(t *testing.T) {
 				})
 				c.WaitUntil("one of the two replicas has moved", func() bool {
 					partition := putAndFetchStatus().Partitions[0]
-					return partition.Move == nil && slices.Contains(partition.Replicas, c.spareIDs[0]) && !partition.IsUnderReplicated
+					return partition.Move == nil && slices.Contains(partition.Replicas, c.SpareIDs[0]) && !partition.IsUnderReplicated
 				})
 				c.Network.Heal()
 				require.Empty(c, virtualcluster.ListProblems(c.GetStatusAfter(10*time.Second)))
@@ -100,7 +101,7 @@ func TestWrongMTUBetweenTwoNodesIsNamedAndSeparatesTheirReplicas(t *testing.T) {
 // Congestion drops the packets of a few probes, on the links of all nodes at once.
 func TestBriefLossOfFullPacketsBlocksNoNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfSize(t, 3, 1)
+		c := recoverytest.StartOfSize[recoveryCluster](t, 3, 1)
 		c.GetStatusAfter(5 * time.Second)
 		for second := range 60 {
 			switch second % 20 {
@@ -120,7 +121,7 @@ func TestWritesResumeWithinFiveSecondsOfABlockedPort(t *testing.T) {
 	// The delays cover the interval between two probes. The bound leaves 0.5 s for a real network and disk.
 	for delay := time.Duration(0); delay < 2*time.Second; delay += 250 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
-			c := startClusterOfSize(t, 3, 1)
+			c := recoverytest.StartOfSize[recoveryCluster](t, 3, 1)
 			c.WriteRecords()
 			time.Sleep(5*time.Second + delay)
 			key := []byte("key")
@@ -140,7 +141,7 @@ func TestWritesResumeWithinFiveSecondsOfABlockedPort(t *testing.T) {
 func TestBlockedPortBesideADownNodeEndsNoLease(t *testing.T) {
 	for variant := range 4 {
 		blockedIndex, isBlockedFirst := variant%2, variant < 2
-		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		recoverytest.Run(t, 3, func(c *recoveryCluster) {
 			if isBlockedFirst {
 				c.Network.BlockPort(c.Nodes[blockedIndex].Config.Listen)
 				time.Sleep(30 * time.Second)
@@ -151,7 +152,7 @@ func TestBlockedPortBesideADownNodeEndsNoLease(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			timeout := 5 * time.Second // The client's idle connection can lead to the blocked port.
 			for range 40 {
-				_, err := c.Store.Put(c.newTimeoutContext(timeout), []byte("key"), nil)
+				_, err := c.Store.Put(c.NewTimeoutContext(timeout), []byte("key"), nil)
 				require.NoError(c, err, "variant %d", variant)
 				timeout = time.Second
 				time.Sleep(time.Second)

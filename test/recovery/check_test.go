@@ -6,12 +6,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 // A node keeps each result for 30 s, in a table of 1,024. The commands stand for one on more partitions than that.
 func TestClusterCheckIsCompleteAfterManyRecentChecks(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		ctx := c.newTimeoutContext(25 * time.Second)
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		ctx := c.NewTimeoutContext(25 * time.Second)
 		var commands errgroup.Group
 		commands.SetLimit(20)
 		for range 600 {

@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 func TestLeaderWithAnOutdatedLogMakesNoCut(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		c.restoreVotersAcrossSplit()
 		c.waitForOutdatedLog()
 		_, err := c.Store.CreateCut(c.Context(), kvclient.CutOptions{})

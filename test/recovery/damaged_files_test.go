@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -38,15 +39,15 @@ func editFilesWith(t *testing.T, fs vfs.FS, directory string, pattern []byte, ed
 func (c *recoveryCluster) zeroLogEnd(isRecordOutdated bool) {
 	const recordPath = "/data/v1/log/LAST-WRITTEN"
 	time.Sleep(5 * time.Second)
-	c.stopNodes(3)
+	c.StopNodes(3)
 	synctest.Wait() // No file changes during a copy.
 	earlierDisk := c.CopyDisk(c.Nodes[1])
-	_, err := c.Store.Put(c.Context(), []byte(lostKey), []byte("value"))
+	_, err := c.Store.Put(c.Context(), []byte(recoverytest.LostKey), []byte("value"))
 	require.NoError(c, err)
 	synctest.Wait()
 	crashedDisk := c.CopyDisk(c.Nodes[1])
-	c.stopNodes(1, 2)
-	editFilesWith(c.T, crashedDisk, "/data/v1/log", []byte(lostKey), func(suffix []byte) { clear(suffix) })
+	c.StopNodes(1, 2)
+	editFilesWith(c.T, crashedDisk, "/data/v1/log", []byte(recoverytest.LostKey), func(suffix []byte) { clear(suffix) })
 	if isRecordOutdated {
 		require.NoError(c, vfs.CopyAcrossFS(earlierDisk, recordPath, crashedDisk, recordPath))
 	}
@@ -56,16 +57,16 @@ func (c *recoveryCluster) zeroLogEnd(isRecordOutdated bool) {
 func TestDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
 	for name, isRecordOutdated := range map[string]bool{"damage": false, "damage in a power loss": true} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				c.zeroLogEnd(isRecordOutdated)
 				for range 2 {
-					c.startNodes(2, 3)
-					require.NoError(c, c.findLostWrite())
-					require.Equal(c, !isRecordOutdated, slices.Contains(c.fetchStatus().AtRiskPartitionIDs, c.partitionID))
-					c.stopNodes(2, 3)
+					c.StartNodes(2, 3)
+					require.NoError(c, c.FindLostWrite())
+					require.Equal(c, !isRecordOutdated, slices.Contains(c.FetchStatus().AtRiskPartitionIDs, c.PartitionID))
+					c.StopNodes(2, 3)
 				}
-				c.startNodes(1, 2, 3)
-				_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
+				c.StartNodes(1, 2, 3)
+				_, err := c.Store.Get(c.NewTimeoutContext(time.Minute), []byte(recoverytest.LostKey))
 				require.NoError(c, err)
 			})
 		})
@@ -73,9 +74,9 @@ func TestDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
 }
 
 func TestRecoveryBesideAZeroedLogEndRecordsALostQuorum(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		c.zeroLogEnd(false)
-		c.startNodes(2, 3)
-		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
+		c.StartNodes(2, 3)
+		require.Equal(c, []string{"lost"}, recoverytest.ListQuorums(c.RecoverCluster()))
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -87,7 +88,7 @@ func findDamagedKey(values map[string][]byte, nodeIndex int) string {
 
 // detectDamageByCheck makes every replica read its damaged block at the same time.
 func (c *recoveryCluster) detectDamageByCheck() {
-	_, _ = c.Admin.CheckCluster(c.newTimeoutContext(3*time.Second), nil) // A damaged replica has no checksum.
+	_, _ = c.Admin.CheckCluster(c.NewTimeoutContext(3*time.Second), nil) // A damaged replica has no checksum.
 }
 
 // requireRepair waits until a comparison finds replicaCount readable and equal replicas, and the status no problem.
@@ -97,7 +98,7 @@ func (c *recoveryCluster) requireRepair(values map[string][]byte, replicaCount i
 		report, err := c.Admin.CheckCluster(c.Context(), nil)
 		require.NoError(c, err)
 		require.Empty(c, report.Differences)
-		status := c.fetchStatus()
+		status := c.FetchStatus()
 		return len(report.Incomplete) == 0 && len(status.Partitions[0].Replicas) == replicaCount && len(status.Problems) == 0
 	})
 	count := 0
@@ -123,7 +124,7 @@ func TestReplicasWithDifferentDamagedBlocksRepairEachOther(t *testing.T) {
 		"short purge-after, a lost disk": {hasShortPurge: true, replacesDisk: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireRepair(c.damageDifferentBlocks(options), 3) })
+			recoverytest.Run(t, 3, func(c *recoveryCluster) { c.requireRepair(c.damageDifferentBlocks(options), 3) })
 		})
 	}
 }
@@ -131,7 +132,7 @@ func TestReplicasWithDifferentDamagedBlocksRepairEachOther(t *testing.T) {
 func TestFiveReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 	for _, damagedCount := range []int{2, 3, 5} {
 		t.Run(fmt.Sprint("damagedCount=", damagedCount), func(t *testing.T) {
-			runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+			recoverytest.Run(t, 5, func(c *recoveryCluster) {
 				require.NoError(c, c.Admin.ChangeReplicaCount(c.Context(), 5))
 				c.requireRepair(c.damageDifferentBlocks(damageOptions{intactCount: 5 - damagedCount}), 5)
 				require.EqualValues(c, damagedCount, c.SumMetric("telwick_patches_installed_total"))
@@ -141,7 +142,7 @@ func TestFiveReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 }
 
 func TestIdleReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{})
 		c.detectDamageByCheck()
 		time.Sleep(2 * time.Second)
@@ -152,11 +153,11 @@ func TestIdleReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 }
 
 func TestReplicasRepairEachOtherAfterOneGetOfEachDamagedValue(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{})
 		for index := range c.Nodes {
 			key := findDamagedKey(values, index)
-			record, err := c.Store.Get(c.newTimeoutContext(time.Second), []byte(key))
+			record, err := c.Store.Get(c.NewTimeoutContext(time.Second), []byte(key))
 			require.NoError(c, err)
 			require.Equal(c, values[key], record.Value)
 		}
@@ -168,7 +169,7 @@ func TestReplicasRepairEachOtherAfterOneGetOfEachDamagedValue(t *testing.T) {
 }
 
 func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{replacesDisk: true})
 		ctx, cancel := context.WithCancel(c.Context())
 		var readers sync.WaitGroup
@@ -189,7 +190,7 @@ func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
 
 // The patch is read at one log index and installed at a later one. The writes in between must survive.
 func TestPatchKeepsTheWritesToItsInterval(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{})
 		ctx, cancel := context.WithCancel(c.Context())
 		var writers sync.WaitGroup
@@ -218,30 +219,30 @@ func TestPatchKeepsTheWritesToItsInterval(t *testing.T) {
 }
 
 func TestDamageThatNoPeerCanRepairKeepsItsAlarm(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		c.damageDifferentBlocks(damageOptions{damagesSameBlock: true})
 		c.detectDamageByCheck()
 		for range 2 {
 			for range 12 {
 				time.Sleep(10 * time.Second)
 				require.Equal(c, 3, c.countAlarms())
-				require.NotEmpty(c, c.fetchStatus().Problems)
+				require.NotEmpty(c, c.FetchStatus().Problems)
 			}
-			c.stopNodes(1, 2, 3)
-			c.startNodes(1, 2, 3)
+			c.StopNodes(1, 2, 3)
+			c.StartNodes(1, 2, 3)
 		}
 	})
 }
 
 func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true})
 		lostKey := []byte(findDamagedKey(values, 0))
-		_, err := c.Store.Get(c.newTimeoutContext(10*time.Second), lostKey)
+		_, err := c.Store.Get(c.NewTimeoutContext(10*time.Second), lostKey)
 		require.ErrorContains(c, err, "corrupt")
-		_, err = c.Store.Put(c.newTimeoutContext(10*time.Second), lostKey, nil, kvclient.IfAbsent())
+		_, err = c.Store.Put(c.NewTimeoutContext(10*time.Second), lostKey, nil, kvclient.IfAbsent())
 		require.ErrorContains(c, err, "must read damaged data")
-		for _, err = range c.Store.Scan(c.newTimeoutContext(10*time.Second), kvclient.ScanOptions{}) {
+		for _, err = range c.Store.Scan(c.NewTimeoutContext(10*time.Second), kvclient.ScanOptions{}) {
 			if err != nil {
 				break
 			}
@@ -250,7 +251,7 @@ func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
 
 		delete(values, string(lostKey))
 		for key, expected := range values {
-			ctx, at := c.newTimeoutContext(time.Second), position.OfKey([]byte(key))
+			ctx, at := c.NewTimeoutContext(time.Second), position.OfKey([]byte(key))
 			record, err := c.Store.Get(ctx, []byte(key))
 			require.NoError(c, err)
 			require.Equal(c, expected, record.Value)
@@ -266,22 +267,22 @@ func TestBlockThatIsDamagedOnEveryReplicaFailsOnlyItsOwnKeys(t *testing.T) {
 func TestPartitionServesIntactKeysAfterConditionsReadTheDamageOfEveryReplica(t *testing.T) {
 	for _, damagesSameBlock := range []bool{false, true} {
 		t.Run(fmt.Sprint("damagesSameBlock=", damagesSameBlock), func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: damagesSameBlock, damagesKeys: true})
 				for index := range c.Nodes {
 					// The condition fails, or the partition has stopped.
-					_, err := c.Store.Put(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index)), nil, kvclient.IfAbsent())
+					_, err := c.Store.Put(c.NewTimeoutContext(time.Second), []byte(findDamagedKey(values, index)), nil, kvclient.IfAbsent())
 					require.Error(c, err)
 				}
 				time.Sleep(time.Minute)
 				if !damagesSameBlock {
-					_, err := c.Store.Get(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, 3)))
+					_, err := c.Store.Get(c.NewTimeoutContext(time.Second), []byte(findDamagedKey(values, 3)))
 					require.NoError(c, err)
 					c.requireRepair(values, 3)
 					return
 				}
 				time.Sleep(2 * time.Minute)
-				_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 3)))
+				_, err := c.Store.Get(c.NewTimeoutContext(time.Minute), []byte(findDamagedKey(values, 3)))
 				knownissue.ExpectFailure(c, err)
 			})
 		})
@@ -297,14 +298,14 @@ func TestReplicasWithDifferentDamagedBlocksRepairEachOtherAtFeatureLevel1(t *tes
 		require.Equal(c, 3, c.countAlarms())
 		time.Sleep(30 * time.Second)
 		c.requireRepair(values, 3)
-		require.EqualValues(c, 1, c.fetchStatus().FeatureLevel)
+		require.EqualValues(c, 1, c.FetchStatus().FeatureLevel)
 	})
 }
 
 // missWrites damages the same block on nodes 1 and 2, and makes node 3 miss writeCount writes that the logs then lack.
 func (c *recoveryCluster) missWrites(writeCount int) (values map[string][]byte) {
 	values = c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, intactCount: 1, hasShortPurge: true})
-	c.stopNodes(3)
+	c.StopNodes(3)
 	key := findDamagedKey(values, 1)
 	for count := range writeCount {
 		values[key] = fmt.Append(nil, count)
@@ -312,28 +313,28 @@ func (c *recoveryCluster) missWrites(writeCount int) (values map[string][]byte) 
 		require.NoError(c, err)
 	}
 	time.Sleep(time.Minute) // The purge removes those writes from the logs.
-	c.startNodes(3)
+	c.StartNodes(3)
 	c.detectDamageByCheck()
 	return values
 }
 
 func TestIntactReplicaThatNeedsASnapshotRepairsItsPeers(t *testing.T) {
 	for _, writeCount := range []int{1, 200} {
-		runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireRepair(c.missWrites(writeCount), 3) })
+		recoverytest.Run(t, 3, func(c *recoveryCluster) { c.requireRepair(c.missWrites(writeCount), 3) })
 	}
 }
 
 func TestIntactReplicaThatIsBehindTheDeduplicationTableRepairsItsPeers(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.missWrites(300)
 		time.Sleep(3 * time.Minute)
-		_, err := c.Store.Get(c.newTimeoutContext(time.Minute), []byte(findDamagedKey(values, 0)))
+		_, err := c.Store.Get(c.NewTimeoutContext(time.Minute), []byte(findDamagedKey(values, 0)))
 		knownissue.ExpectFailure(c, err)
 	})
 }
 
 func TestDeletedValueLeavesAFileWithABlockThatIsDamagedOnEveryReplica(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, hasShortPurge: true})
 		intactKey := findDamagedKey(values, 2)
 		require.NoError(c, c.Store.Delete(c.Context(), []byte(intactKey)))

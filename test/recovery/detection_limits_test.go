@@ -12,18 +12,19 @@ import (
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // The log is the same as if the power had failed during the sync, before the write was acknowledged.
 func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		c.zeroLogEnd(true)
-		c.startNodes(2, 3)
-		require.Equal(c, []string{"present"}, listQuorums(c.recoverCluster()))
-		require.Error(c, c.findLostWrite())
-		c.startNodes(1)
-		c.WaitUntil("the returning node reports the write", func() bool { return len(c.listLostWriteProblems()) > 0 })
+		c.StartNodes(2, 3)
+		require.Equal(c, []string{"present"}, recoverytest.ListQuorums(c.RecoverCluster()))
+		require.Error(c, c.FindLostWrite())
+		c.StartNodes(1)
+		c.WaitUntil("the returning node reports the write", func() bool { return len(c.ListLostWriteProblems()) > 0 })
 	})
 }
 
@@ -34,7 +35,7 @@ func limitToLevel1(config *server.Config) {
 }
 
 func startClusterAtLevel1(t *testing.T) *recoveryCluster {
-	c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, limitToLevel1)}
+	c := recoverytest.StartOfSize[recoveryCluster](t, 3, 1, limitToLevel1)
 	require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", shortPurgeAfter.String()))
 	require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "10s"))
 	return c
@@ -42,10 +43,10 @@ func startClusterAtLevel1(t *testing.T) *recoveryCluster {
 
 // quarantineBesideADelete quarantines the state of node 3, deletes one of its records, and waits for purge-after to pass.
 func (c *recoveryCluster) quarantineBesideADelete(corrupt func(*testing.T, vfs.FS)) {
-	c.stopNodes(3)
+	c.StopNodes(3)
 	require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(0)))
 	corrupt(c.T, c.Nodes[2].Disk)
-	c.startNodes(3)
+	c.StartNodes(3)
 	c.WaitUntil("the state is quarantined", func() bool { return len(c.Nodes[2].ListQuarantined(c.T)) > 0 })
 	time.Sleep(2 * shortPurgeAfter)
 }
@@ -57,9 +58,9 @@ func quarantineDataOfLevel1(t *testing.T, raisesLevel bool, corruption string) *
 	time.Sleep(2 * time.Second) // Every replica then has the values.
 	if raisesLevel {
 		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
-			c.restartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Hooks = nil })
+			c.RestartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Hooks = nil })
 		}
-		c.WaitUntil("the feature level rises", func() bool { return c.fetchStatus().FeatureLevel == 2 })
+		c.WaitUntil("the feature level rises", func() bool { return c.FetchStatus().FeatureLevel == 2 })
 	}
 	c.quarantineBesideADelete(virtualcluster.StateCorruptions[corruption])
 	return c
@@ -76,7 +77,7 @@ func TestQuarantinedDataOfFeatureLevel1ReportsNoDeletedRecordAsLost(t *testing.T
 	for _, corruption := range []string{"missing identity", "missing store"} {
 		synctest.Test(t, func(t *testing.T) {
 			c := quarantineDataOfLevel1(t, true, corruption)
-			require.Empty(t, c.listLostWriteProblems())
+			require.Empty(t, c.ListLostWriteProblems())
 			require.Empty(t, c.Nodes[2].ListQuarantined(t))
 		})
 	}
@@ -90,7 +91,7 @@ func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportADeletedRecordAsUnproven(
 		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
 		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store/pebble")) })
 		requireUnprovenRecord := func() {
-			problems := c.listLostWriteProblems()
+			problems := c.ListLostWriteProblems()
 			require.Len(t, problems, 1)
 			require.Regexp(t, "1 records and 0 deletions.*"+unprovenWarning, problems[0].Message)
 		}
@@ -110,7 +111,7 @@ func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportADeletedRecordAsUnproven(
 
 // No write is lost, and the live replicas had the branches that prove it.
 func TestDeletedValueLeavesQuarantinedDataThatIsOlderThanTheHistory(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		const leaderCount = 130
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "10s"))
@@ -118,14 +119,14 @@ func TestDeletedValueLeavesQuarantinedDataThatIsOlderThanTheHistory(t *testing.T
 		time.Sleep(2 * time.Second) // Every replica then has the values.
 		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) {
 			for index := range uint64(leaderCount) {
-				require.NoError(t, c.Admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, 1+index%2))
+				require.NoError(t, c.Admin.TransferLeader(c.NewTimeoutContext(time.Minute), c.PartitionID, 1+index%2))
 				_, err := c.Store.Put(c.Context(), []byte("other"), nil)
 				require.NoError(t, err)
 			}
 			virtualcluster.StateCorruptions["missing identity"](t, fs)
 		})
 		var violation error
-		if problems := c.listLostWriteProblems(); len(problems) > 0 {
+		if problems := c.ListLostWriteProblems(); len(problems) > 0 {
 			require.Contains(c, problems[0].Message, unprovenWarning)
 			violation = fmt.Errorf("no write was lost, and the status reports: %s", problems[0].Message)
 		}
@@ -137,21 +138,21 @@ func TestDeletedValueLeavesQuarantinedDataThatIsOlderThanTheHistory(t *testing.T
 func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteWithoutItsCommitIndex(t *testing.T) {
 	for _, corruption := range []string{"missing identity", "missing store"} {
 		t.Run(corruption, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "30s"))
 				c.PutTraceableValues()
-				c.putBeforeCrash(false)
+				c.PutBeforeCrash(false)
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", "30s"))
 				require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(0)))
-				node := c.Nodes[c.voterIDs[0]-1]
-				require.NotEmpty(c, virtualcluster.FindFilesWith(c.T, node.Disk, "/data", []byte(lostKey)))
+				node := c.Nodes[c.VoterIDs[0]-1]
+				require.NotEmpty(c, virtualcluster.FindFilesWith(c.T, node.Disk, "/data", []byte(recoverytest.LostKey)))
 				virtualcluster.StateCorruptions[corruption](c.T, node.Disk)
 				node.Start()
 				time.Sleep(3 * time.Minute)
-				require.Error(c, c.findLostWrite())
+				require.Error(c, c.FindLostWrite())
 				path := node.ListQuarantined(c.T)[0]
-				require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, virtualcluster.FindFilesWith(c.T, node.Disk, path, []byte(lostKey)))
-				problems := c.listLostWriteProblems()
+				require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, virtualcluster.FindFilesWith(c.T, node.Disk, path, []byte(recoverytest.LostKey)))
+				problems := c.ListLostWriteProblems()
 				require.Len(c, problems, 1)
 				require.Contains(c, problems[0].Message, "1 records and 0 deletions that the cluster lacks in "+path)
 			})

@@ -1,3 +1,2 @@
-// Package recovery tests, on virtual time, what clusters and jobs do after restored disks, lost
-// quorums and recoveries.
+// Package recovery tests, on virtual time, what clusters do after restored or damaged disks and lost quorums.
 package recovery

@@ -13,12 +13,13 @@ import (
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 func TestNodeWithoutFreeInodesIsReportedAndLeadsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfSize(t, 4, 8)
+		c := recoverytest.StartOfSize[recoveryCluster](t, 4, 8)
 		for _, hasNoInodes := range []bool{true, false} {
 			c.Nodes[1].Disk.HasNoInodes.Store(hasNoInodes)
 			c.WaitUntil("the status follows the inodes", func() bool {
@@ -44,20 +45,20 @@ func (d inodeLimitedDisk) Create(name string, category vfs.DiskWriteCategory) (v
 
 func TestNodeWithoutFreeInodesAdmitsARestartedPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+		c := recoverytest.StartOfSize[recoveryCluster](t, 3, 1, func(config *server.Config) {
 			config.FS, config.Markers = inodeLimitedDisk{config.FS.(*virtualcluster.Disk)}, &lineage.MemoryMarkers{}
-		})}
+		})
 		getRecord := func() error {
-			_, err := c.Store.Get(c.newTimeoutContext(20*time.Second), []byte("key0"))
+			_, err := c.Store.Get(c.NewTimeoutContext(20*time.Second), []byte("key0"))
 			return err
 		}
 		time.Sleep(time.Minute)
-		c.stopNodes(3)
+		c.StopNodes(3)
 		c.Nodes[0].Disk.HasNoInodes.Store(true)
 		time.Sleep(5 * time.Second)
 		require.NoError(t, getRecord(), "before the restart of node 2")
-		c.stopNodes(2)
-		c.startNodes(2)
+		c.StopNodes(2)
+		c.StartNodes(2)
 		require.NoError(t, getRecord())
 	})
 }

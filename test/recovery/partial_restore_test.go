@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -33,9 +34,9 @@ type partialRestore struct {
 func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...func(*server.Config)) (isReported []bool) {
 	const nodeCount, partitionCount = 12, 20
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, nodeCount, partitionCount, options...)}
+		c := recoverytest.StartOfSize[recoveryCluster](t, nodeCount, partitionCount, options...)
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
-		partitions := c.fetchStatus().Partitions
+		partitions := c.FetchStatus().Partitions
 		index := 0
 		// Node 1 serves the histories, and the last one may hold the feature level.
 		for slices.Contains(partitions[index].Replicas, 1) || slices.Contains(partitions[index].Replicas, nodeCount) {
@@ -43,7 +44,7 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		}
 		interval, voterIDs := position.Segment(uint64(index), partitionCount), partitions[index].Replicas
 		for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
-			c.captureImage(nodeID) // The node keeps its marker from now on.
+			c.CaptureImage(nodeID) // The node keeps its marker from now on.
 		}
 		time.Sleep(time.Minute)
 		synctest.Wait() // No file changes during the copies.
@@ -52,14 +53,14 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 			snapshots[nodeID] = c.CopyDisk(c.Nodes[nodeID-1])
 		}
 		if restore.isFirstVoterBehind {
-			c.stopNodes(voterIDs[0])
+			c.StopNodes(voterIDs[0])
 		}
-		key := []byte(findTagIn(interval) + "lost")
+		key := []byte(recoverytest.FindTagIn(interval) + "lost")
 		_, err := c.Store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
-		c.stopNodes(voterIDs[1:]...)
+		c.StopNodes(voterIDs[1:]...)
 		if restore.isFirstVoterBehind {
-			c.startNodes(voterIDs[0])
+			c.StartNodes(voterIDs[0])
 		}
 		time.Sleep(5 * time.Second)
 
@@ -76,15 +77,15 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		defer monitor.Stop()
 		monitor.MarkUsed(interval)
 
-		c.stopNodes(voterIDs[0])
+		c.StopNodes(voterIDs[0])
 		for nodeID, snapshot := range snapshots {
 			node := c.Nodes[nodeID-1]
 			node.Disk, node.Config.FS, node.Config.Markers = snapshot, snapshot, nil
 		}
-		c.startNodes(voterIDs...)
-		c.waitForHealthyPartitions()
+		c.StartNodes(voterIDs...)
+		c.WaitForHealthyPartitions()
 		if restore.movesVoter {
-			c.movePartition(partitions[index].ID, voterIDs[0], 1)
+			c.MovePartition(partitions[index].ID, voterIDs[0], 1)
 			time.Sleep(time.Minute) // The client learns of the move.
 		}
 		_, err = c.Store.Get(t.Context(), key)

@@ -3,23 +3,18 @@ package recovery
 import (
 	"crypto/rand"
 	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 const shortPurgeAfter = time.Minute
-
-func (c *recoveryCluster) listLostWriteProblems() []health.Problem {
-	return slices.DeleteFunc(c.fetchStatus().Problems, func(problem health.Problem) bool { return problem.Kind != health.KindLostWrites })
-}
 
 // requireErasure deletes the keys of PutTraceableValues, of which node has just quarantined some, and waits for purge-after.
 func (c *recoveryCluster) requireErasure(node *virtualcluster.Node, values [][]byte) {
@@ -28,20 +23,20 @@ func (c *recoveryCluster) requireErasure(node *virtualcluster.Node, values [][]b
 		require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(index)))
 	}
 	for ; time.Until(deadline) > 0; time.Sleep(time.Second) {
-		require.Empty(c, c.listLostWriteProblems())
+		require.Empty(c, c.ListLostWriteProblems())
 	}
 	synctest.Wait()
 	for _, value := range values {
 		require.Empty(c, virtualcluster.FindFilesWith(c.T, node.Disk, "/data", value))
 	}
 	require.Empty(c, node.ListQuarantined(c.T))
-	require.Equal(c, virtualcluster.RecordCount, c.countScannedRecords())
+	require.Equal(c, virtualcluster.RecordCount, c.CountScannedRecords())
 }
 
 func TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter(t *testing.T) {
 	for name, corrupt := range virtualcluster.StateCorruptions {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
 				require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "10s"))
 				node, values := c.Nodes[2], c.PutTraceableValues()
@@ -59,7 +54,7 @@ func TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter(t *testing.T) {
 
 // Without Pebble's files, only their keys tell the system partition's block files from the others.
 func TestSystemRecordsOfAStoreWithoutMetadataAreNoLostWrites(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "10s"))
 		node, values := c.Nodes[2], c.PutTraceableValues()
@@ -83,7 +78,7 @@ func (c *recoveryCluster) damageTraceableValue() (node *virtualcluster.Node, val
 }
 
 func TestDeletedValueLeavesAPatchedReplicaWithinPurgeAfter(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		node, values := c.damageTraceableValue()
 		c.detectDamageByCheck()
 		c.WaitUntil("the replica is patched", func() bool { return c.SumMetric("telwick_patches_installed_total") > 0 })
@@ -93,7 +88,7 @@ func TestDeletedValueLeavesAPatchedReplicaWithinPurgeAfter(t *testing.T) {
 }
 
 func TestDeletedValueLeavesAQuarantinedReplicaWithinPurgeAfter(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		const quarantineDirectory = "/data/v1/store/set-aside"
 		node, values := c.damageTraceableValue()
 		// A replica that cannot apply an entry is rebuilt, not patched.
@@ -110,38 +105,38 @@ func TestDeletedValueLeavesAQuarantinedReplicaWithinPurgeAfter(t *testing.T) {
 
 // The cluster answers as it does after a delete of the key and a purge. Only the histories tell the two apart.
 func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", "30s"))
 		require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "30s"))
 		erasedValues := c.PutTraceableValues()
-		firstDisk, firstMarkers := c.captureImage(1)
-		secondDisk, secondMarkers := c.captureImage(2)
+		firstDisk, firstMarkers := c.CaptureImage(1)
+		secondDisk, secondMarkers := c.CaptureImage(2)
 		node, value := c.Nodes[2], []byte(rand.Text())
-		_, err := c.Store.Put(c.Context(), []byte(lostKey), value)
+		_, err := c.Store.Put(c.Context(), []byte(recoverytest.LostKey), value)
 		require.NoError(c, err)
 		require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(0)))
 		time.Sleep(2 * time.Second)
-		c.stopNodes(1, 2, 3)
+		c.StopNodes(1, 2, 3)
 		require.NoError(c, node.Disk.Remove("/data/v1/member/identity"))
 		c.Nodes[0].Config.FS, c.Nodes[0].Config.Markers = firstDisk, firstMarkers
 		c.Nodes[1].Config.FS, c.Nodes[1].Config.Markers = secondDisk, secondMarkers
-		c.startNodes(1, 2, 3)
+		c.StartNodes(1, 2, 3)
 		time.Sleep(2 * time.Minute)
-		c.waitForHealthyPartitions()
-		require.Error(c, c.findLostWrite())
+		c.WaitForHealthyPartitions()
+		require.Error(c, c.FindLostWrite())
 		path := node.ListQuarantined(c.T)[0]
 		require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, virtualcluster.FindFilesWith(c.T, node.Disk, path, value))
 		require.Empty(c, virtualcluster.FindFilesWith(c.T, node.Disk, path, erasedValues[1]))
 		for range 2 {
-			problems := c.listLostWriteProblems()
+			problems := c.ListLostWriteProblems()
 			require.Len(c, problems, 1)
 			require.NotContains(c, problems[0].Message, unprovenWarning)
 			require.Contains(c, problems[0].Message, "1 records and 1 deletions that the cluster lacks in "+path)
-			c.restartNode(3, func(*virtualcluster.Node) {})
+			c.RestartNode(3, func(*virtualcluster.Node) {})
 			time.Sleep(5 * time.Second)
 		}
 		require.NoError(c, node.Disk.RemoveAll(path))
 		time.Sleep(2 * time.Second)
-		require.Empty(c, c.listLostWriteProblems())
+		require.Empty(c, c.ListLostWriteProblems())
 	})
 }

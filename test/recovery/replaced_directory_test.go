@@ -9,60 +9,55 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
-// connectOperator replaces the admin client by one without a directory.
-func (c *recoveryCluster) connectOperator(host string, endpoints ...string) {
-	c.Admin.Close()
-	c.Admin = admin.New(admin.Config{Endpoints: endpoints, Network: c.Network.StartHost(host)})
-}
-
 func TestRecoveryIgnoresTheNodesThatAnEarlierRecoveryReplaced(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
-		clusterID := c.recoverCluster().ClusterID
-		// The node IDs have a gap after a recovery, so stopNodes and startNodes take node numbers.
-		destroyedNumber, outdatedNumber := c.addNode(), c.addNode()
-		c.requireFullReplication()
-		successorNumber := c.addNode()
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		c.StopNodes(1, 2)
+		clusterID := c.RecoverCluster().ClusterID
+		// The node IDs have a gap after a recovery, so StopNodes and StartNodes take node numbers.
+		destroyedNumber, outdatedNumber := c.AddNode(), c.AddNode()
+		c.RequireFullReplication()
+		successorNumber := c.AddNode()
 		time.Sleep(10 * time.Second)
-		nodes := c.fetchStatus().Nodes
+		nodes := c.FetchStatus().Nodes
 		outdatedID, successorID := nodes[len(nodes)-2].ID, nodes[len(nodes)-1].ID
-		c.stopNodes(outdatedNumber)
-		for _, partitionID := range []uint64{pb.SystemPartitionID, c.partitionID} {
-			c.movePartition(partitionID, outdatedID, successorID)
+		c.StopNodes(outdatedNumber)
+		for _, partitionID := range []uint64{pb.SystemPartitionID, c.PartitionID} {
+			c.MovePartition(partitionID, outdatedID, successorID)
 		}
-		c.putHistoryKeys("after-move")
+		c.PutHistoryKeys("after-move")
 		time.Sleep(5 * time.Second)
-		c.stopNodes(3, destroyedNumber, successorNumber)
+		c.StopNodes(3, destroyedNumber, successorNumber)
 		for _, replaced := range c.Nodes[:2] {
 			replaced.Config.Zone = "spare" // Their controller gives their records a later version.
 		}
-		c.startNodes(1, 2, outdatedNumber)
+		c.StartNodes(1, 2, outdatedNumber)
 		time.Sleep(30 * time.Second)
 
-		c.connectClients(clusterID)
+		c.ConnectClients(clusterID)
 		preview, err := c.Admin.PreviewRecovery(c.Context())
 		require.NoError(c, err)
 		require.Contains(c, preview.AbsentNodeIDs, successorID)
-		c.startNodes(successorNumber)
-		c.recoverCluster()
-		require.NoError(c, c.findMissingHistoryKey("after-move"))
+		c.StartNodes(successorNumber)
+		c.RecoverCluster()
+		require.NoError(c, c.FindMissingHistoryKey("after-move"))
 	})
 }
 
 func TestRecoverySucceedsBesideAnotherAuthorityAtTheAddressOfALostLeader(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		ownDirectory, foreignDirectory := c.TempDir(), c.TempDir()
 		for _, directory := range []string{ownDirectory, foreignDirectory} {
 			require.NoError(c, certs.Create(directory, []string{"n0", "n1", "n2"}, time.Hour*24*365))
 		}
-		c.stopNodes(1, 2, 3)
+		c.StopNodes(1, 2, 3)
 		for _, node := range c.Nodes {
 			node.Config.Insecure, node.Config.CertsDirectory = false, ownDirectory
 		}
-		c.startNodes(1, 2, 3)
+		c.StartNodes(1, 2, 3)
 		credentials, err := certs.LoadClient(ownDirectory)
 		require.NoError(c, err)
 		c.Admin.Close()
@@ -70,7 +65,7 @@ func TestRecoverySucceedsBesideAnotherAuthorityAtTheAddressOfALostLeader(t *test
 		time.Sleep(10 * time.Second)
 		require.NoError(c, c.Admin.TransferLeader(c.Context(), pb.SystemPartitionID, 1))
 		time.Sleep(5 * time.Second)
-		c.stopNodes(1, 2)
+		c.StopNodes(1, 2)
 		for _, node := range c.Nodes[:2] {
 			node.Config.FS, node.Config.CertsDirectory = virtualcluster.NewDisk(), foreignDirectory
 			node.Start()

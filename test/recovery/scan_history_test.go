@@ -16,31 +16,14 @@ import (
 
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
-// readHistory reads the only page of tag from the first node, and returns its status and its history.
-func (c *testCluster) readHistory(tag, previousHistory string) (status int, history string) {
-	return c.readHistoryFrom(c.Nodes[0], tag, previousHistory)
-}
-
-func (c *testCluster) readHistoryFrom(node *virtualcluster.Node, tag, previousHistory string) (status int, history string) {
-	request, err := http.NewRequest(http.MethodGet, "http://"+node.Config.HTTPListen+"/v1/scan?prefix="+tag, nil)
-	require.NoError(c, err)
-	request.Header.Set("Telwick-History", previousHistory)
-	response, err := c.HTTPClient.Do(request)
-	require.NoError(c, err)
-	defer response.Body.Close()
-	var page struct{ History string }
-	require.NoError(c, json.NewDecoder(response.Body).Decode(&page))
-	return response.StatusCode, page.History
-}
-
 func TestLastPageIsRefusedWhileARestoredClusterStarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t)
+		c := recoverytest.Start[recoveryCluster](t)
 		stopNodes := func() {
 			for _, node := range c.Nodes {
 				require.NoError(t, node.Stop())
@@ -57,7 +40,7 @@ func TestLastPageIsRefusedWhileARestoredClusterStarts(t *testing.T) {
 		_, err := c.Store.Put(t.Context(), []byte("{album}/photo"), nil)
 		require.NoError(t, err)
 		c.WaitForReadiness(c.Nodes[0], http.StatusOK)
-		status, history := c.readHistory("{album}", "none")
+		status, history := c.ReadHistory("{album}", "none")
 		require.Equal(t, http.StatusOK, status)
 
 		stopNodes()
@@ -74,7 +57,7 @@ func TestLastPageIsRefusedWhileARestoredClusterStarts(t *testing.T) {
 		})
 		time.Sleep(time.Second)
 		c.WaitUntil("the page is served or refused", func() bool {
-			status, _ = c.readHistory("{album}", history)
+			status, _ = c.ReadHistory("{album}", history)
 			return status != http.StatusServiceUnavailable
 		})
 		require.Equal(t, http.StatusPreconditionFailed, status)
@@ -83,12 +66,12 @@ func TestLastPageIsRefusedWhileARestoredClusterStarts(t *testing.T) {
 
 func TestHistoryOfAnUnavailablePartitionDelaysOnlyOnePage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, histories := startClusterOfSize(t, 5, 20), map[string]string{}
+		c, histories := recoverytest.StartOfSize[recoveryCluster](t, 5, 20), map[string]string{}
 		for i := range 100 {
 			tag := fmt.Sprintf("{%d}", i)
 			_, err := c.Store.Put(t.Context(), []byte(tag), nil)
 			require.NoError(t, err)
-			_, histories[tag] = c.readHistory(tag, "none")
+			_, histories[tag] = c.ReadHistory(tag, "none")
 		}
 		require.NoError(t, c.Nodes[3].Stop())
 		require.NoError(t, c.Nodes[4].Stop())
@@ -98,7 +81,7 @@ func TestHistoryOfAnUnavailablePartitionDelaysOnlyOnePage(t *testing.T) {
 		startTime := time.Now()
 		for range 10 {
 			var status int
-			status, history = c.readHistory(tagsByStatus[http.StatusOK], history)
+			status, history = c.ReadHistory(tagsByStatus[http.StatusOK], history)
 			require.Equal(t, http.StatusOK, status)
 		}
 		require.Less(t, time.Since(startTime), 5*time.Second, "virtual time")
@@ -111,7 +94,7 @@ type rangeHistory struct {
 	History    string
 }
 
-func (c *testCluster) listHistories(query string) []rangeHistory {
+func (c *recoveryCluster) listHistories(query string) []rangeHistory {
 	status, body := c.Send(c.Nodes[0], http.MethodGet, "/v1/histories?"+query)
 	require.Equal(c, http.StatusOK, status, body)
 	var response struct{ Histories []rangeHistory }
@@ -119,7 +102,7 @@ func (c *testCluster) listHistories(query string) []rangeHistory {
 	return response.Histories
 }
 
-func (c *testCluster) verifyHistory(history string) (status int) {
+func (c *recoveryCluster) verifyHistory(history string) (status int) {
 	c.WaitUntil("the history has a verdict", func() bool {
 		status, _ = c.Send(c.Nodes[0], http.MethodGet, "/v1/histories/verify?history="+history)
 		return status != http.StatusServiceUnavailable
@@ -127,34 +110,10 @@ func (c *testCluster) verifyHistory(history string) (status int) {
 	return status
 }
 
-func (c *recoveryCluster) restartEveryNode(changeDisk func(*virtualcluster.Node)) {
-	for index := range uint64(len(c.Nodes)) {
-		c.stopNodes(index + 1)
-	}
-	for _, node := range c.Nodes {
-		changeDisk(node)
-		node.Start()
-	}
-	for _, node := range c.Nodes {
-		c.WaitForReadiness(node, http.StatusOK)
-	}
-}
-
-// snapshotDisks also gives each node a boot marker, so that a later restart or restore is no reboot.
-func (c *recoveryCluster) snapshotDisks() (restoreDisks func()) {
-	snapshots := map[*virtualcluster.Node]*virtualcluster.Disk{}
-	c.restartEveryNode(func(node *virtualcluster.Node) {
-		snapshots[node], node.Config.Markers = c.CopyDisk(node), &lineage.MemoryMarkers{}
-	})
-	return func() {
-		c.restartEveryNode(func(node *virtualcluster.Node) { node.Disk, node.Config.FS = snapshots[node], snapshots[node] })
-	}
-}
-
 func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, key := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 70)}, []byte("key")
-		restoreDisks := c.snapshotDisks()
+		c, key := recoverytest.StartOfSize[recoveryCluster](t, 3, 70), []byte("key")
+		restoreDisks := c.SnapshotDisks()
 		_, err := c.Store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
 		require.Len(t, c.listHistories("prefix={tag}"), 1)
@@ -164,7 +123,7 @@ func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
 			require.Equal(t, http.StatusBadRequest, c.verifyHistory(damaged))
 		}
 
-		c.restartEveryNode(func(*virtualcluster.Node) {})
+		c.RestartEveryNode(func(*virtualcluster.Node) {})
 		for _, history := range histories {
 			require.True(t, history.IsComplete)
 			require.Equal(t, http.StatusOK, c.verifyHistory(history.History))
@@ -181,22 +140,22 @@ func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
 // restart of every node, and after a restore of every disk that loses a write of that partition only.
 func runAcrossRestore(t *testing.T, start func(c *recoveryCluster) (isRestoreReported func() bool)) (isReported bool) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+		c := recoverytest.StartOfSize[recoveryCluster](t, 5, 20)
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
-		restoreDisks := c.snapshotDisks()
+		restoreDisks := c.SnapshotDisks()
 		key := []byte("key")
 		for !position.Segment(0, 20).Contains(position.OfKey(key)) {
 			key = append(key, '0')
 		}
 		_, err := c.Store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
-		stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
-		c.stopNodes(stoppedIDs...)
+		stoppedIDs := slices.Sorted(slices.Values(c.FetchStatus().Partitions[0].Replicas))[1:]
+		c.StopNodes(stoppedIDs...)
 		time.Sleep(5 * time.Second)
 		isRestoreReported := start(c)
-		c.startNodes(stoppedIDs...)
+		c.StartNodes(stoppedIDs...)
 		time.Sleep(5 * time.Second)
-		c.restartEveryNode(func(*virtualcluster.Node) {})
+		c.RestartEveryNode(func(*virtualcluster.Node) {})
 		require.False(t, isRestoreReported(), "after a restart")
 		restoreDisks()
 		isReported = isRestoreReported()
@@ -237,10 +196,10 @@ func TestFindRollbacksNamesARestoredPartitionThatWasUnavailable(t *testing.T) {
 }
 
 func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
-	runMinorityLossCluster(t, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
+	recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
+		c.StopNodes(1, 2)
 		startTime := time.Now()
-		c.recoverCluster()
+		c.RecoverCluster()
 		endTime := time.Now()
 		time.Sleep(time.Minute)
 		page, err := c.Store.ReadPage(c.Context(), position.Start(), kvclient.ScanOptions{})
@@ -250,7 +209,7 @@ func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
 }
 
 func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testing.T) {
-	runMinorityLossCluster(t, func(c *recoveryCluster) {
+	recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
 		fetchList := func() (list struct {
 			IsPartial  bool `json:"is_partial"`
 			Recoveries []struct{ Epoch string }
@@ -261,12 +220,12 @@ func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testin
 			return list
 		}
 		require.False(c, fetchList().IsPartial)
-		c.stopNodes(1, 2)
+		c.StopNodes(1, 2)
 		time.Sleep(5 * time.Second)
 		list := fetchList()
 		require.True(c, list.IsPartial)
 		require.Empty(c, list.Recoveries)
-		c.recoverCluster()
+		c.RecoverCluster()
 		c.WaitUntil("the partition answers", func() bool { return !fetchList().IsPartial })
 		require.Len(c, fetchList().Recoveries, 1)
 	})
@@ -276,27 +235,27 @@ func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testin
 func TestIncompleteHistoryFailsAfterARestoreOrARebootOfEveryNode(t *testing.T) {
 	for _, isRestore := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+			c := recoverytest.StartOfSize[recoveryCluster](t, 5, 20)
 			require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
-			restoreDisks := c.snapshotDisks()
-			stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
-			c.stopNodes(stoppedIDs...)
+			restoreDisks := c.SnapshotDisks()
+			stoppedIDs := slices.Sorted(slices.Values(c.FetchStatus().Partitions[0].Replicas))[1:]
+			c.StopNodes(stoppedIDs...)
 			time.Sleep(5 * time.Second)
 			history := c.listHistories("")[0].History
 			if isRestore {
 				restoreDisks()
 			} else {
-				c.restartEveryNode(func(node *virtualcluster.Node) { node.Config.Markers = nil })
+				c.RestartEveryNode(func(node *virtualcluster.Node) { node.Config.Markers = nil })
 			}
 			// Each pair of nodes is stopped in turn, so each witness is silent at least once.
 			statusCounts := map[int]int{}
 			for first := uint64(2); first <= 5; first++ {
 				for second := first + 1; second <= 5; second++ {
-					c.stopNodes(first, second)
+					c.StopNodes(first, second)
 					time.Sleep(5 * time.Second)
 					status, _ := c.Send(c.Nodes[0], http.MethodGet, "/v1/histories/verify?segment=0/40&history="+history)
 					statusCounts[status]++
-					c.startNodes(first, second)
+					c.StartNodes(first, second)
 					time.Sleep(5 * time.Second)
 				}
 			}
@@ -309,27 +268,27 @@ func TestIncompleteHistoryFailsAfterARestoreOrARebootOfEveryNode(t *testing.T) {
 
 func TestNodeOtherThanTheIssuerServesAPageBesideTheUnavailablePartitionOfItsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, histories := startClusterOfSize(t, 5, 20), map[string]string{}
+		c, histories := recoverytest.StartOfSize[recoveryCluster](t, 5, 20), map[string]string{}
 		c.WaitForReadiness(c.Nodes[4], http.StatusOK)
 		for i := range 100 {
 			tag := fmt.Sprintf("{%d}", i)
-			_, histories[tag] = c.readHistoryFrom(c.Nodes[4], tag, "none")
+			_, histories[tag] = c.ReadHistoryFrom(c.Nodes[4], tag, "none")
 		}
 		require.NoError(t, c.Nodes[3].Stop())
 		require.NoError(t, c.Nodes[4].Stop())
 		tagsByStatus := c.FindTagsByPutStatus()
 		history := histories[tagsByStatus[http.StatusServiceUnavailable]]
 		require.NotContains(t, []string{"", "none"}, history)
-		status, _ := c.readHistory(tagsByStatus[http.StatusOK], history)
+		status, _ := c.ReadHistory(tagsByStatus[http.StatusOK], history)
 		require.Equal(t, http.StatusOK, status)
 	})
 }
 
 func TestScansContinueAcrossARecoveryWithAQuorum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
-		c.putHistoryKeys("key")
-		store := c.newJobClient()
+		c := recoverytest.StartOfSize[recoveryCluster](t, 5, 20)
+		c.PutHistoryKeys("key")
+		store := c.NewJobClient()
 		defer store.Close()
 		startMonitor := func() *continuity.Monitor {
 			_, err := store.GetClusterID(t.Context())
@@ -340,12 +299,12 @@ func TestScansContinueAcrossARecoveryWithAQuorum(t *testing.T) {
 			return monitor
 		}
 		monitors, histories := []*continuity.Monitor{startMonitor()}, c.listHistories("")
-		c.stopNodes(1, 2, 3, 4, 5)
-		c.startNodes(1, 2, 3, 4)
+		c.StopNodes(1, 2, 3, 4, 5)
+		c.StartNodes(1, 2, 3, 4)
 		time.Sleep(10 * time.Second)
 		monitors, histories = append(monitors, startMonitor()), append(histories, c.listHistories("")...)
 		require.False(t, histories[1].IsComplete, "some partitions wait for node 5")
-		for _, interval := range c.recoverCluster().Intervals {
+		for _, interval := range c.RecoverCluster().Intervals {
 			require.Equal(t, "present", interval.Quorum)
 		}
 		for index, monitor := range monitors {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -37,12 +38,12 @@ func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 // A small put waits until the log has written the large entry before it. All times are virtual.
 func TestWriteP99IsUnderTenMillisecondsBesideValuesOfOneMiB(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		const target = 10 * time.Millisecond
 		for _, nodeID := range []uint64{1, 2, 3} {
-			c.restartNode(nodeID, func(node *virtualcluster.Node) { node.Config.FS = limitedLogFS{node.Config.FS} })
+			c.RestartNode(nodeID, func(node *virtualcluster.Node) { node.Config.FS = limitedLogFS{node.Config.FS} })
 		}
-		c.transferLeaderToNode1()
+		c.TransferLeaderToNode1()
 		// measureP99 sends 500 small puts in 1 s, and 4 other puts of otherSize bytes.
 		measureP99 := func(otherSize int) time.Duration {
 			latencies, otherValue := make([]time.Duration, 500), make([]byte, otherSize)

@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,22 +15,8 @@ import (
 	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/job/diffjob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/recoverytest"
 )
-
-func (c *testCluster) newJobClient() *kvclient.Client {
-	return c.newJobClientOn(c.Network.StartHost("job"))
-}
-
-func (c *testCluster) newJobClientOn(network wire.DialNetwork) *kvclient.Client {
-	config := kvclient.Config{Network: network, Timeout: time.Hour}
-	for _, node := range c.Nodes {
-		config.Endpoints = append(config.Endpoints, node.Config.Listen)
-	}
-	store, err := kvclient.New(config)
-	require.NoError(c, err)
-	return store
-}
 
 func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 	copyOptions := copyjob.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
@@ -52,19 +37,19 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runMinorityLossCluster(t, func(c *recoveryCluster) {
-				other := &recoveryCluster{testCluster: startCluster(c.T)}
-				other.stopNodes(1, 2, 3)
-				c.stopNodes(1, 2)
-				first, second := c.newJobClient(), other.newJobClient()
+			recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
+				other := recoverytest.Start[recoveryCluster](c.T)
+				other.StopNodes(1, 2, 3)
+				c.StopNodes(1, 2)
+				first, second := c.NewJobClient(), other.NewJobClient()
 				defer first.Close()
 				defer second.Close()
 				result := make(chan error, 1)
 				go func() { result <- runJob(c.Context(), t.TempDir(), first, second) }()
-				c.recoverCluster()
+				c.RecoverCluster()
 				_, err := first.Get(c.Context(), []byte("key")) // The client has the new route afterwards.
 				require.ErrorIs(c, err, kvclient.ErrNotFound)
-				other.startNodes(1, 2, 3)
+				other.StartNodes(1, 2, 3)
 				require.ErrorAs(c, <-result, new(*continuity.RollbackError))
 				_, err = copyjob.PlanCopy(c.Context(), first, second, copyOptions)
 				require.NoError(c, err, "a new job of the same clients")
@@ -74,9 +59,9 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 }
 
 func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
-	runMinorityLossCluster(t, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
-		store := c.newJobClient()
+	recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
+		c.StopNodes(1, 2)
+		store := c.NewJobClient()
 		defer store.Close()
 		runAudit := func() error {
 			// The audit reads the title as a key, and so waits for the partition, before it starts its monitor.
@@ -85,7 +70,7 @@ func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
 		}
 		result := make(chan error, 1)
 		go func() { result <- runAudit() }()
-		c.recoverCluster()
+		c.RecoverCluster()
 		require.ErrorAs(c, <-result, new(*continuity.RollbackError))
 		require.NoError(c, runAudit(), "a new job of the same client")
 	})

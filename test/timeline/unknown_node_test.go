@@ -1,8 +1,7 @@
-package recovery
+package timeline
 
 import (
 	"fmt"
-	"log/slog"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,37 +11,26 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
-
-// AddNode starts a node that no other node's --join list names, and waits until it is ready.
-func (c *recoveryCluster) addNode() (nodeID uint64) {
-	host, disk, config := fmt.Sprint("n", len(c.Nodes)), virtualcluster.NewDisk(), c.Nodes[0].Config
-	config.Listen, config.HTTPListen, config.FS, config.Network = host+":7400", host+":7500", disk, c.Network.StartHost(host)
-	config.Logger = slog.New(slog.NewTextHandler(c.Output(), nil)).With("host", host)
-	node := &virtualcluster.Node{Disk: disk, Config: config}
-	node.Start()
-	c.Nodes = append(c.Nodes, node)
-	c.WaitForReadiness(node, http.StatusOK)
-	return uint64(len(c.Nodes))
-}
 
 // prepareUnknownSuccessor replaces node 3 by node 4 while node 3 is down, destroys nodes 1 and 2, and starts node 3.
 // The client then has the endpoints of nodes 3 and 4.
 func (c *recoveryCluster) prepareUnknownSuccessor(isSuccessorRunning bool) (addedID uint64) {
 	const removedID = 3
-	c.stopNodes(removedID)
-	addedID = c.addNode()
+	c.StopNodes(removedID)
+	addedID = c.AddNode()
 	require.NoError(c, c.Admin.DeclareLost(c.Context(), removedID))
-	c.WaitUntil("the system partition is repaired", func() bool { return !c.fetchStatus().SystemPartition.IsUnderReplicated })
-	c.waitForRepair()
+	c.WaitUntil("the system partition is repaired", func() bool { return !c.FetchStatus().SystemPartition.IsUnderReplicated })
+	c.WaitForRepair()
 	c.putNewerValue()
 	time.Sleep(5 * time.Second)
-	c.stopNodes(1, 2)
+	c.StopNodes(1, 2)
 	if !isSuccessorRunning {
-		c.stopNodes(addedID)
+		c.StopNodes(addedID)
 	}
-	c.startNodes(removedID)
+	c.StartNodes(removedID)
 	time.Sleep(5 * time.Second)
 	c.Admin = c.newOperator("later-operator", removedID, addedID) // The former client knows node 4.
 	return addedID
@@ -62,14 +50,14 @@ func (c *recoveryCluster) putNewerValue() {
 }
 
 func TestRecoveryFindsASuccessorThatOnlyTheEndpointsName(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		addedID := c.prepareUnknownSuccessor(true)
 		c.requireSurvivor(addedID, c.Nodes[addedID-1])
 	})
 }
 
 func TestRemovedNodeDoesNotContinueTheClusterOfAStoppedSuccessor(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		addedID := c.prepareUnknownSuccessor(false)
 		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.ErrorContains(c, err, "--new-cluster-id")
@@ -77,7 +65,7 @@ func TestRemovedNodeDoesNotContinueTheClusterOfAStoppedSuccessor(t *testing.T) {
 		// The successor keeps its data even if the operator lets the removed node continue.
 		_, err = c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
 		require.NoError(c, err)
-		c.startNodes(addedID)
+		c.StartNodes(addedID)
 		time.Sleep(10 * time.Second)
 		c.Admin = c.newOperator("third-operator", addedID)
 		c.requireSurvivor(addedID, c.Nodes[addedID-1])
@@ -85,44 +73,44 @@ func TestRemovedNodeDoesNotContinueTheClusterOfAStoppedSuccessor(t *testing.T) {
 }
 
 func TestHalfOfTheClusterIsReplacedOnlyByAnotherClusterAfterANodeWasAdded(t *testing.T) {
-	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+	recoverytest.Run(t, 4, func(c *recoveryCluster) {
 		// The pair must leave the other side a quorum of the system partition.
-		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		systemIDs := c.FetchStatus().SystemPartition.Replicas
 		nonSystemID := 1 + 2 + 3 + 4 - systemIDs[0] - systemIDs[1] - systemIDs[2]
-		if nonSystemID == c.spareIDs[0] {
-			c.movePartition(c.partitionID, c.voterIDs[0], nonSystemID)
-			c.voterIDs[0], c.spareIDs[0] = nonSystemID, c.voterIDs[0]
+		if nonSystemID == c.SpareIDs[0] {
+			c.MovePartition(c.PartitionID, c.VoterIDs[0], nonSystemID)
+			c.VoterIDs[0], c.SpareIDs[0] = nonSystemID, c.VoterIDs[0]
 		}
-		index := slices.Index(c.voterIDs, nonSystemID)
-		c.voterIDs[0], c.voterIDs[index] = nonSystemID, c.voterIDs[0]
+		index := slices.Index(c.VoterIDs, nonSystemID)
+		c.VoterIDs[0], c.VoterIDs[index] = nonSystemID, c.VoterIDs[0]
 		time.Sleep(5 * time.Second)
-		c.cutOffNodes(c.voterIDs[:2]...)
-		for _, nodeID := range c.voterIDs[:2] {
+		c.CutOffNodes(c.VoterIDs[:2]...)
+		for _, nodeID := range c.VoterIDs[:2] {
 			c.BlockLinks("n4", fmt.Sprint("n", nodeID-1))
 		}
-		c.spareIDs = append(c.spareIDs, c.addNode())
+		c.SpareIDs = append(c.SpareIDs, c.AddNode())
 		pair := c.cutOffPair()
 		time.Sleep(time.Minute) // The added node cannot become a member of the lease's set without the pair.
-		c.requireNewClusterID(pair, c.voterIDs[2])
+		c.requireNewClusterID(pair, c.VoterIDs[2])
 	})
 }
 
 // The restored nodes are half of the cluster, and their disks equal those of a cluster in which the moves never
 // happened, which must serve. So they serve, and a reader that has seen the lost write notices.
 func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing.T) {
-	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+	recoverytest.Run(t, 6, func(c *recoveryCluster) {
 		var history string
 		var version uint64
-		gateway := &testCluster{&virtualcluster.Cluster{T: c.T, HTTPClient: c.HTTPClient, Nodes: c.Nodes[c.voterIDs[0]-1:]}}
-		c.restoreVotersAcross(func() {
-			for index, voterID := range c.voterIDs {
-				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+		gateway := &recoverytest.Cluster{Cluster: &virtualcluster.Cluster{T: c.T, HTTPClient: c.HTTPClient, Nodes: c.Nodes[c.VoterIDs[0]-1:]}}
+		c.RestoreVotersAcross(func() {
+			for index, voterID := range c.VoterIDs {
+				c.MovePartition(c.PartitionID, voterID, c.SpareIDs[index])
 			}
 			var err error
 			version, err = c.Store.Put(c.Context(), []byte("{album}/photo"), []byte("lost"))
 			require.NoError(c, err)
-			_, history = gateway.readHistory("{album}", "none")
-			c.stopNodes(c.spareIDs...)
+			_, history = gateway.ReadHistory("{album}", "none")
+			c.StopNodes(c.SpareIDs...)
 		})
 		time.Sleep(20 * time.Second)
 		store, err := kvclient.New(kvclient.Config{Endpoints: []string{gateway.Nodes[0].Config.Listen}, Network: c.Network.StartHost("later-client")})
@@ -131,7 +119,7 @@ func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing
 		laterVersion, err := store.Put(c.Context(), []byte("{album}/photo"), []byte("later"))
 		require.NoError(c, err)
 		require.NotEqual(c, version, laterVersion)
-		status, _ := gateway.readHistory("{album}", history)
+		status, _ := gateway.ReadHistory("{album}", history)
 		require.Equal(c, http.StatusPreconditionFailed, status)
 	})
 }
@@ -139,20 +127,20 @@ func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing
 func TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode(t *testing.T) {
 	for name, isEndpoint := range map[string]bool{"endpoint": true, "no endpoint": false} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				const removedID, successorID = 3, 5
-				replacedID := c.addNode()
+				replacedID := c.AddNode()
 				time.Sleep(10 * time.Second) // Node 3 saves the directory with node 4.
-				c.stopNodes(removedID)
-				c.restartOnDisks([]uint64{replacedID}, virtualcluster.NewDisk())
+				c.StopNodes(removedID)
+				c.RestartOnDisks([]uint64{replacedID}, virtualcluster.NewDisk())
 				c.WaitForReadiness(c.Nodes[replacedID-1], http.StatusOK)
 				require.NoError(c, c.Admin.DeclareLost(c.Context(), removedID))
-				c.requireFullReplication()
+				c.RequireFullReplication()
 				c.putNewerValue()
 				time.Sleep(5 * time.Second)
-				c.stopNodes(1, 2)
+				c.StopNodes(1, 2)
 				c.BlockLinks("n2", "n3")
-				c.startNodes(removedID)
+				c.StartNodes(removedID)
 				time.Sleep(5 * time.Second)
 
 				endpointIDs := []uint64{removedID}

@@ -1,4 +1,4 @@
-package recovery
+package timeline
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 // survivorFailureRunCount repeats a case in which the survivor's next gossip can precede its failure.
@@ -16,10 +17,10 @@ const survivorFailureRunCount = 4
 
 func TestReplacedMinorityServesNothingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
 	for range survivorFailureRunCount {
-		runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		recoverytest.Run(t, 5, func(c *recoveryCluster) {
 			pair := c.cutOffPair()
-			c.recoverCluster()
-			c.getHost(c.voterIDs[2]).Kill()
+			c.RecoverCluster()
+			c.GetHost(c.VoterIDs[2]).Kill()
 			c.Network.Heal()
 			require.NoError(c, c.findServedRequest(pair))
 		})
@@ -28,24 +29,24 @@ func TestReplacedMinorityServesNothingIfTheSurvivorFailsRightAfterTheRecovery(t 
 
 func TestReplacedSystemVotersLoseNoSettingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
 	for range survivorFailureRunCount {
-		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		recoverytest.Run(t, 7, func(c *recoveryCluster) {
 			systemIDs := c.GetStatusAfter(time.Minute).SystemPartition.Replicas
 			require.Len(c, systemIDs, 5)
 			lostIDs := systemIDs[2:]
 			var lostEndpoints []string
-			c.cutOffNodes(lostIDs...)
+			c.CutOffNodes(lostIDs...)
 			for _, nodeID := range lostIDs {
 				c.BlockLinks("operator", fmt.Sprint("n", nodeID-1))
 				lostEndpoints = append(lostEndpoints, c.Nodes[nodeID-1].Config.Listen)
 			}
-			c.recoverCluster()
-			survivorID := c.fetchStatus().SystemPartition.Leader
-			c.getHost(survivorID).SetPaused(true)
+			c.RecoverCluster()
+			survivorID := c.FetchStatus().SystemPartition.Leader
+			c.GetHost(survivorID).SetPaused(true)
 			c.Network.Heal()
 			operator := admin.New(admin.Config{Endpoints: lostEndpoints, Network: c.Network.StartHost("second-operator"), Timeout: 20 * time.Second})
 			defer operator.Close()
 			err := operator.SetSetting(c.Context(), "balancer", "on")
-			c.getHost(survivorID).SetPaused(false)
+			c.GetHost(survivorID).SetPaused(false)
 			if err != nil {
 				return
 			}
@@ -59,22 +60,22 @@ func TestReplacedSystemVotersLoseNoSettingIfTheSurvivorFailsRightAfterTheRecover
 }
 
 func TestRecoveryWaitsForALeaseThatWasRenewedJustBeforeIt(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		systemIDs := c.GetStatusAfter(time.Minute).SystemPartition.Replicas
-		for index, voterID := range c.voterIDs {
+		for index, voterID := range c.VoterIDs {
 			if !slices.Contains(systemIDs, voterID) {
-				c.voterIDs[index] = systemIDs[slices.IndexFunc(systemIDs, func(nodeID uint64) bool { return !slices.Contains(c.voterIDs, nodeID) })]
-				c.movePartition(c.partitionID, voterID, c.voterIDs[index])
+				c.VoterIDs[index] = systemIDs[slices.IndexFunc(systemIDs, func(nodeID uint64) bool { return !slices.Contains(c.VoterIDs, nodeID) })]
+				c.MovePartition(c.PartitionID, voterID, c.VoterIDs[index])
 			}
 		}
-		c.spareIDs = slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
-		pairIDs, survivorID := c.voterIDs[:2], c.voterIDs[2]
-		stoppedIDs := slices.DeleteFunc(slices.Clone(systemIDs), func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
+		c.SpareIDs = slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, func(nodeID uint64) bool { return slices.Contains(c.VoterIDs, nodeID) })
+		pairIDs, survivorID := c.VoterIDs[:2], c.VoterIDs[2]
+		stoppedIDs := slices.DeleteFunc(slices.Clone(systemIDs), func(nodeID uint64) bool { return slices.Contains(c.VoterIDs, nodeID) })
 		c.Admin.Close()
 		c.Admin = admin.New(admin.Config{Endpoints: []string{c.Nodes[survivorID-1].Config.Listen}, Network: c.Network.StartHost("operator")})
-		c.cutOffNodes(pairIDs...)
+		c.CutOffNodes(pairIDs...)
 		time.Sleep(15 * time.Second) // The directory then lists the pair as down, so the commands end within a lease.
-		c.stopNodes(stoppedIDs[0])
+		c.StopNodes(stoppedIDs[0])
 		pair := c.cutOffPair()
 		time.Sleep(30 * time.Second)
 
@@ -84,7 +85,7 @@ func TestRecoveryWaitsForALeaseThatWasRenewedJustBeforeIt(t *testing.T) {
 			c.BlockLinks(fmt.Sprint("n", nodeID-1), fmt.Sprint("n", survivorID-1), "operator")
 		}
 		time.Sleep(10 * time.Second)
-		c.cutOffNodes(pairIDs...)
+		c.CutOffNodes(pairIDs...)
 		for nodeID := range 7 {
 			if !slices.Contains(pairIDs, uint64(nodeID+1)) {
 				c.BlockLinks("pair-client", fmt.Sprint("n", nodeID))

@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"bytes"
@@ -26,6 +26,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 // delayingNetwork withholds the bytes of each connection, starting with its first write for which shouldHold is true.
@@ -88,10 +89,10 @@ func (n *delayingNetwork) deliverRequests(t *testing.T) {
 }
 
 // replaceImport runs runImport until shouldHold is true for a request, and then calls runSuccessor. The first import has ended on return.
-func (c *testCluster) replaceImport(shouldHold func(data []byte) bool, runImport func(context.Context, *kvclient.Client) error,
+func (c *recoveryCluster) replaceImport(shouldHold func(data []byte) bool, runImport func(context.Context, *kvclient.Client) error,
 	runSuccessor func(*kvclient.Client)) *delayingNetwork {
 	network := &delayingNetwork{DialNetwork: c.Network.StartHost("replaced"), shouldHold: shouldHold, held: make(chan struct{})}
-	replaced, successor := c.newJobClientOn(network), c.newJobClient()
+	replaced, successor := c.NewJobClientOn(network), c.NewJobClient()
 	defer replaced.Close()
 	defer successor.Close()
 	ctx, cancel := context.WithCancel(c.Context())
@@ -143,7 +144,7 @@ func deliverLateImportWrite(t *testing.T, clockLead time.Duration) (violation er
 		if clockLead > 0 {
 			clockOffset.Store(int64(-time.Hour)) // The partition refuses the clock of each client, which then adopts the partition's.
 		}
-		c := startClusterOfSize(t, 3, 1, func(config *server.Config) {
+		c := recoverytest.StartOfSize[recoveryCluster](t, 3, 1, func(config *server.Config) {
 			config.Hooks = &testhook.Hooks{ClockOffset: func() time.Duration { return time.Duration(clockOffset.Load()) }}
 		})
 		time.Sleep(5 * time.Second) // Every directory then has the leaders.
@@ -155,7 +156,7 @@ func deliverLateImportWrite(t *testing.T, clockLead time.Duration) (violation er
 			clockOffset.Add(int64(-clockLead)) // As after a change to a leader with another clock.
 			require.NoError(t, runImport(t.Context(), store))
 		})
-		writer := c.newJobClient() // It has not adopted the leading clock, which would raise the eviction floor.
+		writer := c.NewJobClient() // It has not adopted the leading clock, which would raise the eviction floor.
 		defer writer.Close()
 		putNewest := func() {
 			_, err := writer.Put(t.Context(), []byte("key"), []byte("newest"))
@@ -190,7 +191,7 @@ func TestLateImportWriteHasNoEffectWithClocksOverFiveSecondsApart(t *testing.T) 
 // prepareRollback runs before the successor. Node 1 must survive the rollback.
 func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*recoveryCluster) (rollBack func())) (violation error) {
 	runImport := prepareTextImport(t)
-	runMinorityLossCluster(t, func(c *recoveryCluster) {
+	recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
 		var rollBack func()
 		network := c.replaceImport(func(data []byte) bool { return bytes.Contains(data, []byte("outdated")) }, runImport,
 			func(store *kvclient.Client) {
@@ -199,11 +200,11 @@ func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*rec
 				require.NoError(c, runImport(c.Context(), store))
 			})
 		rollBack()
-		writer := c.newJobClient()
+		writer := c.NewJobClient()
 		defer writer.Close()
 		_, err := writer.Put(c.Context(), []byte("key"), []byte("newest"))
 		require.NoError(c, err)
-		c.transferLeadership(c.partitionID, 1)
+		c.TransferLeadership(c.PartitionID, 1)
 		network.connections = slices.DeleteFunc(network.connections, func(conn *recordedConnection) bool { return conn.address != c.Nodes[0].Config.Listen })
 		require.True(c, slices.ContainsFunc(network.connections, func(conn *recordedConnection) bool { return conn.isHolding }))
 		network.deliverRequests(c.T)
@@ -214,18 +215,18 @@ func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*rec
 
 func TestLateImportWriteHasNoEffectAfterARestoreLosesTheTakeover(t *testing.T) {
 	require.NoError(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
-		return func() { c.snapshotDisks()() } // This snapshot contains the takeover.
+		return func() { c.SnapshotDisks()() } // This snapshot contains the takeover.
 	}))
-	require.NoError(t, deliverLateImportWriteAfterRollback(t, (*recoveryCluster).snapshotDisks))
+	require.NoError(t, deliverLateImportWriteAfterRollback(t, (*recoveryCluster).SnapshotDisks))
 }
 
 func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheTakeover(t *testing.T) {
 	require.NoError(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
-		c.stopNodes(1)
+		c.StopNodes(1)
 		return func() {
-			c.stopNodes(2, 3)
-			c.startNodes(1)
-			c.recoverCluster()
+			c.StopNodes(2, 3)
+			c.StartNodes(1)
+			c.RecoverCluster()
 		}
 	}))
 }
@@ -235,7 +236,7 @@ func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheTakeover(t *testing.T) 
 func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // For the checkpoints.
 	const extraKeyCount, maxCheckpointAge = 20, 123456789 * time.Millisecond
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		putKey := func(key string) {
 			_, err := c.Store.Put(c.Context(), []byte(key), nil)
 			require.NoError(c, err)
@@ -246,7 +247,7 @@ func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) 
 		export, openErr := archive.Open(c.Context(), directory, time.Minute)
 		require.NoError(c, openErr)
 		for i := range uint64(extraKeyCount) {
-			putKey(fmt.Sprint(findTagIn(position.Segment(i%2, 2)), "extra", i))
+			putKey(fmt.Sprint(recoverytest.FindTagIn(position.Segment(i%2, 2)), "extra", i))
 		}
 		options := importjob.ImportOptions{
 			Mode: importjob.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: maxCheckpointAge, Process: newJobProcess(0, 2), JobID: "job",

@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"testing"

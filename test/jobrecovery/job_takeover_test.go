@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"bytes"
@@ -25,6 +25,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -40,9 +41,9 @@ type stallingNetwork struct {
 	withheld       []func()
 }
 
-func (c *testCluster) newStallingClient() (*kvclient.Client, *stallingNetwork) {
+func (c *recoveryCluster) newStallingClient() (*kvclient.Client, *stallingNetwork) {
 	network := &stallingNetwork{DialNetwork: c.Network.StartHost("stalling"), stalled: make(chan struct{}), remainingCount: -1}
-	return c.newJobClientOn(network), network
+	return c.NewJobClientOn(network), network
 }
 
 func (n *stallingNetwork) stallAfter(writeCount int) {
@@ -110,8 +111,8 @@ func startInBackground(run func() error) <-chan error {
 	return result
 }
 
-func (c *testCluster) readValues() map[string]string {
-	store, values := c.newJobClient(), map[string]string{}
+func (c *recoveryCluster) readValues() map[string]string {
+	store, values := c.NewJobClient(), map[string]string{}
 	defer store.Close()
 	for record, err := range store.Scan(c.Context(), kvclient.ScanOptions{}) {
 		require.NoError(c, err)
@@ -121,8 +122,8 @@ func (c *testCluster) readValues() map[string]string {
 }
 
 // replaceValues gives each of keys value, or deletes it if value is empty.
-func (c *testCluster) replaceValues(keys []string, value string) {
-	store := c.newJobClient()
+func (c *recoveryCluster) replaceValues(keys []string, value string) {
+	store := c.NewJobClient()
 	defer store.Close()
 	var mutations []kvclient.Mutation
 	for _, key := range keys {
@@ -133,7 +134,7 @@ func (c *testCluster) replaceValues(keys []string, value string) {
 }
 
 // exportRecords returns an export of c, with its keys.
-func (c *testCluster) exportRecords() (*archive.Export, []string) {
+func (c *recoveryCluster) exportRecords() (*archive.Export, []string) {
 	directory := c.TempDir()
 	require.NoError(c, exportTag(c.Context(), c.Store, directory, "", newJobProcess(0, 1)))
 	export, err := archive.Open(c.Context(), directory, time.Minute)
@@ -142,12 +143,12 @@ func (c *testCluster) exportRecords() (*archive.Export, []string) {
 }
 
 // newImportOptions gives each process its own checkpoint, as on another host.
-func (c *testCluster) newImportOptions(mode importjob.ImportMode) importjob.ImportOptions {
+func (c *recoveryCluster) newImportOptions(mode importjob.ImportMode) importjob.ImportOptions {
 	return importjob.ImportOptions{Mode: mode, CheckpointPath: filepath.Join(c.TempDir(), "checkpoint"), MaxCheckpointAge: time.Hour}
 }
 
-func (c *testCluster) runImport(export *archive.Export, options importjob.ImportOptions) (importjob.ImportResult, error) {
-	store := c.newJobClient()
+func (c *recoveryCluster) runImport(export *archive.Export, options importjob.ImportOptions) (importjob.ImportResult, error) {
+	store := c.NewJobClient()
 	defer store.Close()
 	return importjob.ImportExport(c.Context(), store, export, options)
 }
@@ -164,8 +165,8 @@ var grantFaults = map[string]func(*recoveryCluster){
 	"none":  func(*recoveryCluster) {},
 	"split": (*recoveryCluster).splitEveryPartition,
 	"leader changes": func(c *recoveryCluster) {
-		for _, nodeID := range c.voterIDs {
-			c.transferLeadership(c.partitionID, nodeID)
+		for _, nodeID := range c.VoterIDs {
+			c.TransferLeadership(c.PartitionID, nodeID)
 		}
 	},
 	"rolling restart": func(c *recoveryCluster) {
@@ -173,14 +174,14 @@ var grantFaults = map[string]func(*recoveryCluster){
 			c.Restart(node)
 		}
 	},
-	"restart of every node": func(c *recoveryCluster) { c.restartEveryNode(func(*virtualcluster.Node) {}) },
+	"restart of every node": func(c *recoveryCluster) { c.RestartEveryNode(func(*virtualcluster.Node) {}) },
 }
 
 // The first process stalls at each of its requests in turn, and later continues: with a stale token, a new one, or none yet.
 func TestNoWriteOfAReplacedImportApplies(t *testing.T) {
 	for name, injectFault := range grantFaults {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				export, keys := c.exportRecords()
 				supersededCount := 0
 				for writeCount := 0; ; writeCount++ {
@@ -224,9 +225,9 @@ func TestNoWriteOfAReplacedImportApplies(t *testing.T) {
 
 // checkLateDeletion delivers the deletion of a replaced import. Its successor finds nothing to write, so only its grant requests reach the partition.
 func checkLateDeletion(t *testing.T, beforeSuccessor, afterSuccessor func(*recoveryCluster)) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		export, _ := c.exportRecords()
-		c.transferLeadership(c.partitionID, 1)
+		c.TransferLeadership(c.PartitionID, 1)
 		c.replaceValues([]string{"extra"}, "before")
 		runImport := func(ctx context.Context, store *kvclient.Client) error {
 			_, err := importjob.ImportExport(ctx, store, export, c.newImportOptions(importjob.ImportDelete))
@@ -252,11 +253,11 @@ func TestLateDeletionHasNoEffectAfterASuccessorThatWroteNothing(t *testing.T) {
 }
 
 func TestLateDeletionHasNoEffectOnALeaderThatMissedTheSuccessor(t *testing.T) {
-	checkLateDeletion(t, func(c *recoveryCluster) { c.transferLeadership(c.partitionID, 2) }, func(c *recoveryCluster) { c.transferLeadership(c.partitionID, 1) })
+	checkLateDeletion(t, func(c *recoveryCluster) { c.TransferLeadership(c.PartitionID, 2) }, func(c *recoveryCluster) { c.TransferLeadership(c.PartitionID, 1) })
 }
 
 func TestImportRenewsItsGrantsAndWritesEachRecordOnce(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		export, keys := c.exportRecords()
 		expected := c.readValues()
 		c.splitEveryPartition()
@@ -281,10 +282,10 @@ func TestImportRenewsItsGrantsAndWritesEachRecordOnce(t *testing.T) {
 
 // The rollback loses the takeover, so the record names the suspended process again.
 func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		// Two voters of the system partition miss the takeover, and the other three are lost. The data partition keeps a replica.
-		systemIDs := c.fetchStatus().SystemPartition.Replicas
-		slices.SortFunc(systemIDs, func(a, b uint64) int { return slices.Index(c.voterIDs, b) - slices.Index(c.voterIDs, a) })
+		systemIDs := c.FetchStatus().SystemPartition.Replicas
+		slices.SortFunc(systemIDs, func(a, b uint64) int { return slices.Index(c.VoterIDs, b) - slices.Index(c.VoterIDs, a) })
 		outdatedIDs, lostIDs := []uint64{systemIDs[0], systemIDs[4]}, systemIDs[1:4]
 		export, keys := c.exportRecords()
 		c.replaceValues(keys, "before")
@@ -299,12 +300,12 @@ func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.
 		time.Sleep(5 * time.Second)
 		network.stallAfter(0)
 		require.True(c, network.waitForStall(c.T, result))
-		c.stopNodes(outdatedIDs...)
+		c.StopNodes(outdatedIDs...)
 		_, err := c.runImport(export, c.newImportOptions(importjob.ImportOverwrite))
 		require.NoError(c, err)
-		c.stopNodes(lostIDs...)
-		c.startNodes(outdatedIDs...)
-		c.recoverCluster()
+		c.StopNodes(lostIDs...)
+		c.StartNodes(outdatedIDs...)
+		c.RecoverCluster()
 		c.replaceValues(keys, "newest")
 		expected := c.readValues()
 		network.resume()
@@ -321,13 +322,13 @@ func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.
 
 // Without IDs, a job whose segments had run in descending order left its deletions to the next one, if the segments of that overlapped.
 func TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		export, _ := c.exportRecords()
 		expected := c.readValues()
 		const extraKeyCount = 40
 		var extraKeys []string
 		for index := range extraKeyCount {
-			extraKeys = append(extraKeys, fmt.Sprint(findTagIn(position.Segment(0, 2)), index))
+			extraKeys = append(extraKeys, fmt.Sprint(recoverytest.FindTagIn(position.Segment(0, 2)), index))
 		}
 		newOptions := func() importjob.ImportOptions {
 			options := c.newImportOptions(importjob.ImportDelete)
@@ -373,8 +374,8 @@ func TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand(t *testing.
 	})
 }
 
-func (c *testCluster) countLocksByState() map[pb.LockState]int {
-	store, counts := c.newJobClient(), map[pb.LockState]int{}
+func (c *recoveryCluster) countLocksByState() map[pb.LockState]int {
+	store, counts := c.NewJobClient(), map[pb.LockState]int{}
 	defer store.Close()
 	locks, _, err := store.FetchLocks(c.Context(), position.All())
 	require.NoError(c, err)
@@ -387,14 +388,14 @@ func (c *testCluster) countLocksByState() map[pb.LockState]int {
 // copyFixture copies a new value of every key of source to the destination for each call of prepareCopy.
 type copyFixture struct {
 	*recoveryCluster
-	source    *testCluster
+	source    *recoveryCluster
 	keys      []string
 	copyCount int
 }
 
 func runCopyFixture(t *testing.T, test func(c *copyFixture)) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		source := startCluster(c.T)
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		source := recoverytest.Start[recoveryCluster](c.T)
 		c.splitEveryPartition()
 		test(&copyFixture{recoveryCluster: c, source: source, keys: slices.Collect(maps.Keys(source.readValues()))})
 	})
@@ -416,7 +417,7 @@ func (c *copyFixture) prepareCopy(limiter *ratelimit.Limiter) (expected map[stri
 }
 
 // checkLockedOrComplete requires that c is wholly locked, or lacks either none or all of expected.
-func (c *testCluster) checkLockedOrComplete(expected map[string]string) (outcome string) {
+func (c *recoveryCluster) checkLockedOrComplete(expected map[string]string) (outcome string) {
 	time.Sleep(10 * time.Second) // The controller has then released what it must.
 	counts, actual := c.countLocksByState(), c.readValues()
 	copiedCount := 0
@@ -447,11 +448,11 @@ func TestCopyThatIsCutOffAtAnyRequestIsLockedOrComplete(t *testing.T) {
 			if !network.waitForStall(c.T, result) {
 				break
 			}
-			c.restartEveryNode(func(*virtualcluster.Node) {})
+			c.RestartEveryNode(func(*virtualcluster.Node) {})
 			require.NoError(c, destination.Close())
 			require.Error(c, <-result)
 			outcomes[c.checkLockedOrComplete(expected)] = true
-			require.NoError(c, runCopy(c.Context(), c.newJobClient()), "after %d writes", writeCount)
+			require.NoError(c, runCopy(c.Context(), c.NewJobClient()), "after %d writes", writeCount)
 			require.Equal(c, "complete", c.checkLockedOrComplete(expected))
 		}
 		require.Len(c, outcomes, 3)
@@ -470,7 +471,7 @@ func TestRestoreAtAnyRequestOfACopyUnlocksNoIncompleteDestination(t *testing.T) 
 			require.True(c, network.waitForStall(c.T, result))
 			require.NotEqual(c, expected, c.readValues())
 			// The snapshot has the lock and the record of this very process, and only some of its records.
-			restoreDisks := c.snapshotDisks()
+			restoreDisks := c.SnapshotDisks()
 			limiter.SetRate(0)
 			network.resumeUntil(writeCount)
 			if !network.waitForStall(c.T, result) {
@@ -480,7 +481,7 @@ func TestRestoreAtAnyRequestOfACopyUnlocksNoIncompleteDestination(t *testing.T) 
 			network.resume()
 			if <-result != nil {
 				require.Equal(c, "locked", c.checkLockedOrComplete(expected), "after %d writes", writeCount)
-				require.NoError(c, runCopy(c.Context(), c.newJobClient()))
+				require.NoError(c, runCopy(c.Context(), c.NewJobClient()))
 			}
 			require.Equal(c, "complete", c.checkLockedOrComplete(expected), "after %d writes", writeCount)
 		}
@@ -491,9 +492,9 @@ func TestTakeoverWithoutACheckpointKeepsTheWritesThatTheSourceHasLost(t *testing
 	for name, isKilled := range map[string]bool{"the predecessor was killed": true, "the predecessor has seen the loss": false} {
 		t.Run(name, func(t *testing.T) {
 			runCopyFixture(t, func(c *copyFixture) {
-				source := &recoveryCluster{testCluster: c.source}
+				source := c.source
 				runCopy := func(ctx context.Context) error {
-					from, to := source.newJobClient(), c.newJobClient()
+					from, to := source.NewJobClient(), c.NewJobClient()
 					defer from.Close()
 					defer to.Close()
 					_, err := copyjob.Copy(ctx, from, to, copyjob.CopyOptions{
@@ -502,7 +503,7 @@ func TestTakeoverWithoutACheckpointKeepsTheWritesThatTheSourceHasLost(t *testing
 					return err
 				}
 				c.replaceValues(c.keys, "")
-				restoreSource := source.snapshotDisks()
+				restoreSource := source.SnapshotDisks()
 				ctx, cancel := context.WithCancel(c.Context())
 				defer cancel()
 				result := startInBackground(func() error { return runCopy(ctx) })
@@ -515,7 +516,7 @@ func TestTakeoverWithoutACheckpointKeepsTheWritesThatTheSourceHasLost(t *testing
 				}
 				restoreSource()
 				require.Error(c, <-result)
-				require.ErrorContains(c, runCopy(c.newTimeoutContext(time.Minute)), "the source was recovered or restored")
+				require.ErrorContains(c, runCopy(c.NewTimeoutContext(time.Minute)), "the source was recovered or restored")
 				require.Equal(c, "only copy", c.readValues()["lost"])
 			})
 		})

@@ -1,4 +1,4 @@
-package recovery
+package timeline
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -18,7 +19,7 @@ func (c *recoveryCluster) cutOffSystemQuorum() (survivorIDs, lostIDs []uint64) {
 	systemIDs := c.GetStatusAfter(time.Minute).SystemPartition.Replicas
 	require.Len(c, systemIDs, 5)
 	survivorIDs, lostIDs = systemIDs[:2], systemIDs[2:]
-	c.cutOffNodes(lostIDs...)
+	c.CutOffNodes(lostIDs...)
 	c.blockHostLinks("operator", lostIDs)
 	time.Sleep(3 * time.Second)
 	return survivorIDs, lostIDs
@@ -38,7 +39,7 @@ func (c *recoveryCluster) allowContact(survivorIDs, lostIDs []uint64, duration t
 		c.blockHostLinks(fmt.Sprint("n", survivorID-1), lostIDs)
 	}
 	time.Sleep(duration)
-	c.cutOffNodes(lostIDs...)
+	c.CutOffNodes(lostIDs...)
 }
 
 // findAcknowledgedSetting returns an error if replacedIDs acknowledge a setting from an operator who reaches only them.
@@ -74,7 +75,7 @@ func TestContactWithSomePresentNodesDuringARecoveryRenewsNoLease(t *testing.T) {
 		for delay := 9 * time.Second; delay <= 42*time.Second; delay += 3 * time.Second {
 			t.Run(fmt.Sprint(duration, " after ", delay), func(t *testing.T) {
 				t.Parallel()
-				runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+				recoverytest.Run(t, 7, func(c *recoveryCluster) {
 					survivorIDs, lostIDs := c.cutOffSystemQuorum()
 					// A coordinator that reached the replaced voters would keep them.
 					c.Admin = c.newOperator("survivors-operator", survivorIDs...)
@@ -91,17 +92,17 @@ func TestContactWithSomePresentNodesDuringARecoveryRenewsNoLease(t *testing.T) {
 }
 
 func TestReplacedSystemVotersServeNothingIfTheSurvivorFailsDuringTheRecovery(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		// The survivor enters the timeline, and is paused before it has sent a message there.
 		for _, nodeID := range c.GetStatusAfter(time.Minute).SystemPartition.Replicas[:2] {
-			c.restartNode(nodeID, func(node *virtualcluster.Node) {
+			c.RestartNode(nodeID, func(node *virtualcluster.Node) {
 				node.Config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
 					if point == testhook.RecoveryAfterApply {
-						c.getHost(nodeID).SetPaused(true)
+						c.GetHost(nodeID).SetPaused(true)
 					}
 				}}
 			})
-			defer c.getHost(nodeID).SetPaused(false)
+			defer c.GetHost(nodeID).SetPaused(false)
 			time.Sleep(10 * time.Second)
 		}
 		_, lostIDs := c.cutOffSystemQuorum()

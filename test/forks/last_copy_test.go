@@ -1,4 +1,4 @@
-package recovery
+package forks
 
 import (
 	"testing"
@@ -6,63 +6,64 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // The directory shows the restored former voters that they were replaced, and their restored successors have no replica.
 func TestFormerVotersKeepTheLastCopyAfterARestoreOfTheirSuccessors(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		successorDisks := map[uint64]*virtualcluster.Disk{}
-		for _, nodeID := range c.spareIDs[:3] {
-			successorDisks[nodeID], _ = c.captureImage(nodeID)
+		for _, nodeID := range c.SpareIDs[:3] {
+			successorDisks[nodeID], _ = c.CaptureImage(nodeID)
 		}
-		c.restoreVotersAcross(func() {
-			for index, voterID := range c.voterIDs {
-				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+		c.RestoreVotersAcross(func() {
+			for index, voterID := range c.VoterIDs {
+				c.MovePartition(c.PartitionID, voterID, c.SpareIDs[index])
 			}
 			time.Sleep(5 * time.Second) // Every directory then has the moves.
-			c.stopNodes(c.spareIDs[:3]...)
+			c.StopNodes(c.SpareIDs[:3]...)
 		})
 		for nodeID, disk := range successorDisks {
 			c.Nodes[nodeID-1].Config.FS, c.Nodes[nodeID-1].Config.Markers = disk, nil
 		}
-		c.startNodes(c.spareIDs[:3]...)
+		c.StartNodes(c.SpareIDs[:3]...)
 		time.Sleep(time.Minute)
-		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
-		c.waitForRepair()
-		require.Equal(c, virtualcluster.RecordCount, c.countScannedRecords())
+		require.Equal(c, []string{"lost"}, recoverytest.ListQuorums(c.RecoverCluster()))
+		c.WaitForRepair()
+		require.Equal(c, virtualcluster.RecordCount, c.CountScannedRecords())
 	})
 }
 
 // The node returns after its replica was replaced, and after every later voter has failed.
 func TestReplacedReplicaStaysWhileNoLaterVoterAnswers(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		c.stopNodes(c.voterIDs[0])
-		c.movePartition(c.partitionID, c.voterIDs[0], c.spareIDs[0])
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		c.StopNodes(c.VoterIDs[0])
+		c.MovePartition(c.PartitionID, c.VoterIDs[0], c.SpareIDs[0])
 		time.Sleep(5 * time.Second) // Every directory then has the move.
-		c.stopNodes(c.voterIDs[1], c.voterIDs[2], c.spareIDs[0])
-		c.startNodes(c.voterIDs[0])
+		c.StopNodes(c.VoterIDs[1], c.VoterIDs[2], c.SpareIDs[0])
+		c.StartNodes(c.VoterIDs[0])
 		time.Sleep(time.Minute)
-		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
-		c.waitForRepair()
-		require.Equal(c, virtualcluster.RecordCount, c.countScannedRecords())
+		require.Equal(c, []string{"lost"}, recoverytest.ListQuorums(c.RecoverCluster()))
+		c.WaitForRepair()
+		require.Equal(c, virtualcluster.RecordCount, c.CountScannedRecords())
 	})
 }
 
 // The restored former voters cannot learn of their replacement, and acknowledge a put. Their successors then return.
 func TestWriteOfRestoredFormerVotersIsReportedAfterTheirSuccessorsReturn(t *testing.T) {
-	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
-		c.restoreVotersAcross(func() {
-			for index, voterID := range c.voterIDs {
-				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+	recoverytest.Run(t, 6, func(c *recoveryCluster) {
+		c.RestoreVotersAcross(func() {
+			for index, voterID := range c.VoterIDs {
+				c.MovePartition(c.PartitionID, voterID, c.SpareIDs[index])
 			}
-			c.stopNodes(c.spareIDs...)
+			c.StopNodes(c.SpareIDs...)
 		})
 		time.Sleep(20 * time.Second)
-		c.connectClients(c.fetchStatus().ClusterID)
+		c.ConnectClients(c.FetchStatus().ClusterID)
 		_, err := c.Store.Put(c.Context(), []byte("later"), []byte("value"))
 		require.NoError(c, err)
-		c.startNodes(c.spareIDs...)
+		c.StartNodes(c.SpareIDs...)
 		problems := c.GetStatusAfter(time.Minute).Problems
 		require.NotEmpty(c, problems)
 		for _, problem := range problems {
@@ -73,30 +74,30 @@ func TestWriteOfRestoredFormerVotersIsReportedAfterTheirSuccessorsReturn(t *test
 
 // The node misses a split, and its removal from both sides. Only the left side still has other replicas when it returns.
 func TestRightSideOfAMissedSplitStaysWhileNoLaterVoterAnswers(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		c.stopNodes(c.voterIDs[0])
-		c.splitFirstPartition()
-		rightID := c.fetchStatus().Partitions[1].ID
-		c.movePartition(c.partitionID, c.voterIDs[0], c.spareIDs[3])
-		for index, voterID := range c.voterIDs {
-			c.movePartition(rightID, voterID, c.spareIDs[index])
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		c.StopNodes(c.VoterIDs[0])
+		c.SplitFirstPartition()
+		rightID := c.FetchStatus().Partitions[1].ID
+		c.MovePartition(c.PartitionID, c.VoterIDs[0], c.SpareIDs[3])
+		for index, voterID := range c.VoterIDs {
+			c.MovePartition(rightID, voterID, c.SpareIDs[index])
 		}
 		time.Sleep(5 * time.Second) // Every directory then has the moves.
-		c.stopNodes(c.spareIDs[:3]...)
-		c.startNodes(c.voterIDs[0])
+		c.StopNodes(c.SpareIDs[:3]...)
+		c.StartNodes(c.VoterIDs[0])
 		time.Sleep(time.Minute)
-		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
-		c.waitForRepair()
-		require.Equal(c, virtualcluster.RecordCount, c.countScannedRecords())
+		require.Equal(c, []string{"lost"}, recoverytest.ListQuorums(c.RecoverCluster()))
+		c.WaitForRepair()
+		require.Equal(c, virtualcluster.RecordCount, c.CountScannedRecords())
 	})
 }
 
 // The history that does not continue has writes from before the last one of the other.
 func TestRecoveryOfAForkNamesNoTimeBeforeWhichWritesAreSafe(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		c.forkHistory(func() {}, func() {})
-		result := c.recoverCluster()
-		require.Equal(c, []string{"lost"}, listQuorums(result))
+		result := c.RecoverCluster()
+		require.Equal(c, []string{"lost"}, recoverytest.ListQuorums(result))
 		require.Zero(c, result.Intervals[0].LastWriteTime)
 	})
 }

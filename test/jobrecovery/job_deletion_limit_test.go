@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -29,13 +30,13 @@ func TestResumedCopyKeepsTheDefaultDeletionLimitIfARestoreLosesItsRecord(t *test
 		}
 		for writeCount := 0; ; writeCount++ {
 			c.replaceValues(append(c.keys, "extra"), "before")
-			restoreDisks := c.snapshotDisks()
+			restoreDisks := c.SnapshotDisks()
 			options := copyjob.CopyOptions{
 				CheckpointPath: filepath.Join(c.TempDir(), "checkpoint"), Delete: true, Overwrite: true, Workers: 1, MaxCheckpointAge: time.Hour,
 			}
 			slow := options
 			slow.Limiter = ratelimit.New(1)
-			require.Error(c, runCopy(c.newTimeoutContext(3*time.Second), c.newJobClient(), slow))
+			require.Error(c, runCopy(c.NewTimeoutContext(3*time.Second), c.NewJobClient(), slow))
 
 			destination, network := c.newStallingClient()
 			network.stallAfter(writeCount)
@@ -47,7 +48,7 @@ func TestResumedCopyKeepsTheDefaultDeletionLimitIfARestoreLosesItsRecord(t *test
 			network.resume()
 			if err := <-result; err != nil {
 				require.False(c, writejob.IsRefusal(err), "after %d writes: %v", writeCount, err)
-				require.NoError(c, runCopy(c.Context(), c.newJobClient(), options), "after %d writes", writeCount)
+				require.NoError(c, runCopy(c.Context(), c.NewJobClient(), options), "after %d writes", writeCount)
 			}
 			require.Equal(c, expected, c.readValues(), "after %d writes", writeCount)
 		}
@@ -56,7 +57,7 @@ func TestResumedCopyKeepsTheDefaultDeletionLimitIfARestoreLosesItsRecord(t *test
 
 // The first process stalls at each of its requests in turn, and so also between the count of its deletions and their request.
 func TestTakeoverWithoutACheckpointCountsEachDeletionOnce(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		c.splitEveryPartition()
 		export, _ := c.exportRecords()
 		expected, extraKeys := c.readValues(), strings.Split("a b c d e f g h", " ")
@@ -94,7 +95,7 @@ func TestTakeoverWithoutACheckpointCountsEachDeletionOnce(t *testing.T) {
 }
 
 func TestSegmentsOfOneJobRefuseDifferentStreams(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		importStream := func(index int, value string) error {
 			var lines strings.Builder
 			for keyIndex := range 50 {

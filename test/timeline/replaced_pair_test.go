@@ -1,4 +1,4 @@
-package recovery
+package timeline
 
 import (
 	"cmp"
@@ -18,17 +18,18 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // cutOffPair isolates two voters of the partition from the other nodes and the operator.
 func (c *recoveryCluster) cutOffPair() (pair []*virtualcluster.Node) {
-	c.cutOffNodes(c.voterIDs[:2]...)
-	for _, nodeID := range c.voterIDs[:2] {
+	c.CutOffNodes(c.VoterIDs[:2]...)
+	for _, nodeID := range c.VoterIDs[:2] {
 		c.BlockLinks("operator", fmt.Sprint("n", nodeID-1))
 		pair = append(pair, c.Nodes[nodeID-1])
 	}
-	for _, nodeID := range slices.Concat(c.voterIDs[2:], c.spareIDs) {
+	for _, nodeID := range slices.Concat(c.VoterIDs[2:], c.SpareIDs) {
 		c.BlockLinks("pair-client", fmt.Sprint("n", nodeID-1))
 	}
 	return pair
@@ -42,7 +43,7 @@ func (c *recoveryCluster) findServedRequest(pair []*virtualcluster.Node) error {
 	ctx, cancel := context.WithTimeout(c.Context(), 20*time.Second)
 	defer cancel()
 	if _, err := store.Put(ctx, []byte("key0"), []byte("lost")); err == nil {
-		return fmt.Errorf("the replaced replicas of partition %d acknowledged a put", c.partitionID)
+		return fmt.Errorf("the replaced replicas of partition %d acknowledged a put", c.PartitionID)
 	}
 	return nil
 }
@@ -63,7 +64,7 @@ func (c *recoveryCluster) requireNewClusterID(pair []*virtualcluster.Node, prese
 	}
 	_, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{})
 	require.True(c, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "error: %v", err)
-	require.Empty(c, c.fetchStatus().Recoveries)
+	require.Empty(c, c.FetchStatus().Recoveries)
 	result, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
 	require.NoError(c, err)
 	require.NotEqual(c, formerID, result.ClusterID)
@@ -81,7 +82,7 @@ func (c *recoveryCluster) requireNewClusterID(pair []*virtualcluster.Node, prese
 }
 
 func TestReplacedMinorityServesNothingAfterARecovery(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
 		pair := c.cutOffPair()
 		c.recoverAsSameCluster()
 		require.NoError(c, c.findServedRequest(pair))
@@ -90,9 +91,9 @@ func TestReplacedMinorityServesNothingAfterARecovery(t *testing.T) {
 
 // Nodes 1 to 3 have the system partition's quorum, so their controller marks the others down.
 func TestNodesThatHoldAllDataAreNotReplacedByAMajorityOfEmptyNodes(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		for range 4 {
-			c.addNode()
+			c.AddNode()
 		}
 		require.Len(c, c.GetStatusAfter(time.Minute).SystemPartition.Replicas, 5)
 		for _, host := range []string{"n0", "n1", "n2"} {
@@ -107,32 +108,32 @@ func TestNodesThatHoldAllDataAreNotReplacedByAMajorityOfEmptyNodes(t *testing.T)
 }
 
 func TestReplacedMinorityCountsTheEmptyNodesOfTheOtherSide(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		minorityIDs := c.fetchStatus().SystemPartition.Replicas[:3]
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		minorityIDs := c.FetchStatus().SystemPartition.Replicas[:3]
 		c.moveReplicasTo(minorityIDs)
-		c.cutOffNodes(minorityIDs...)
+		c.CutOffNodes(minorityIDs...)
 		time.Sleep(2 * time.Minute)
 		require.NoError(c, c.findServedRequest([]*virtualcluster.Node{c.Nodes[minorityIDs[0]-1], c.Nodes[minorityIDs[1]-1]}))
 	})
 }
 
 func TestEmptyNodesThatStopOneAfterAnotherEndNoLease(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		for range 6 {
-			c.addNode()
+			c.AddNode()
 		}
 		time.Sleep(time.Minute)
 		for nodeID := uint64(9); nodeID > 3; nodeID-- {
-			c.stopNodes(nodeID)
+			c.StopNodes(nodeID)
 			time.Sleep(40 * time.Second)
-			require.NoError(c, c.putRecordsWithin(time.Second))
+			require.NoError(c, c.PutRecordsWithin(time.Second))
 		}
 	})
 }
 
 func TestRecoveryWaitsForTheLeasesOfALostQuorum(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-		c.stopNodes(c.voterIDs[:2]...)
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
+		c.StopNodes(c.VoterIDs[:2]...)
 		stopTime := time.Now()
 		c.recoverAsSameCluster()
 		require.Greater(c, time.Since(stopTime), 20*time.Second)
@@ -140,9 +141,9 @@ func TestRecoveryWaitsForTheLeasesOfALostQuorum(t *testing.T) {
 }
 
 func TestRecoveryKeepsANodeThatAnswers(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
-		c.startNodes(1)
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		c.StopNodes(1, 2)
+		c.StartNodes(1)
 		result, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.NoError(c, err)
 		require.Equal(c, []uint64{2}, result.AbsentNodeIDs)
@@ -150,8 +151,8 @@ func TestRecoveryKeepsANodeThatAnswers(t *testing.T) {
 }
 
 func TestMinorityIsNotReadyUntilItReachesHalfOfTheCluster(t *testing.T) {
-	runRecoveryCluster(t, 10, func(c *recoveryCluster) {
-		systemIDs := c.fetchStatus().SystemPartition.Replicas
+	recoverytest.Run(t, 10, func(c *recoveryCluster) {
+		systemIDs := c.FetchStatus().SystemPartition.Replicas
 		var otherIDs []uint64
 		for nodeID := uint64(1); nodeID <= 10; nodeID++ {
 			if !slices.Contains(systemIDs, nodeID) {
@@ -162,10 +163,10 @@ func TestMinorityIsNotReadyUntilItReachesHalfOfTheCluster(t *testing.T) {
 			_, body := c.Send(c.Nodes[otherIDs[0]-1], http.MethodGet, "/readyz")
 			return strings.Contains(body, "not reached half of the cluster")
 		}
-		c.stopNodes(systemIDs...)
+		c.StopNodes(systemIDs...)
 		time.Sleep(time.Minute)
 		require.False(c, isLeaseExpired(), "with half of the nodes and no controller")
-		c.stopNodes(otherIDs[1])
+		c.StopNodes(otherIDs[1])
 		c.WaitUntil("the lease expires", isLeaseExpired)
 		c.Nodes[otherIDs[1]-1].Start()
 		time.Sleep(5 * time.Second)
@@ -174,29 +175,29 @@ func TestMinorityIsNotReadyUntilItReachesHalfOfTheCluster(t *testing.T) {
 }
 
 func TestMajorityIsReplacedOnlyByAnotherCluster(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireNewClusterID(c.cutOffPair(), c.voterIDs[2]) })
+	recoverytest.Run(t, 3, func(c *recoveryCluster) { c.requireNewClusterID(c.cutOffPair(), c.VoterIDs[2]) })
 }
 
 func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 	for _, variant := range []string{"running during the recovery", "stopped during the recovery", "beside closed ports"} {
 		t.Run(variant, func(t *testing.T) {
-			runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+			recoverytest.Run(t, 5, func(c *recoveryCluster) {
 				restart := func(node *virtualcluster.Node) {
 					require.NoError(c, node.Stop())
 					node.Config.Markers = cmp.Or[lineage.MarkerStore](node.Config.Markers, &lineage.MemoryMarkers{})
 					node.Start()
 				}
-				for _, nodeID := range c.voterIDs[:2] {
+				for _, nodeID := range c.VoterIDs[:2] {
 					restart(c.Nodes[nodeID-1])
 					time.Sleep(10 * time.Second)
 				}
 				if variant == "stopped during the recovery" {
-					c.stopNodes(c.voterIDs[:2]...)
+					c.StopNodes(c.VoterIDs[:2]...)
 				}
 				pair := c.cutOffPair()
 				c.recoverAsSameCluster()
 				if variant == "beside closed ports" {
-					c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
+					c.StopNodes(slices.Concat(c.VoterIDs[2:], c.SpareIDs)...)
 				}
 				for _, node := range pair {
 					restart(node)
@@ -225,10 +226,10 @@ const (
 
 // startReplacedPairAfterClusterStop returns the result of findServedRequest.
 func startReplacedPairAfterClusterStop(t *testing.T, stop stopKind) (violation error) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
 		var pair []*virtualcluster.Node
-		for _, nodeID := range c.voterIDs[:2] {
-			c.restartNode(nodeID, func(node *virtualcluster.Node) {
+		for _, nodeID := range c.VoterIDs[:2] {
+			c.RestartNode(nodeID, func(node *virtualcluster.Node) {
 				node.Config.Markers, pair = &lineage.MemoryMarkers{}, append(pair, node)
 			})
 			time.Sleep(10 * time.Second)
@@ -236,81 +237,81 @@ func startReplacedPairAfterClusterStop(t *testing.T, stop stopKind) (violation e
 		synctest.Wait() // No file changes during the copies.
 		crashedDisks := []*virtualcluster.Disk{c.CopyDisk(pair[0]), c.CopyDisk(pair[1])}
 		crashedMarkers := []lineage.MarkerStore{pair[0].Config.Markers.(*lineage.MemoryMarkers).Clone(), pair[1].Config.Markers.(*lineage.MemoryMarkers).Clone()}
-		c.stopNodes(c.voterIDs[:2]...)
+		c.StopNodes(c.VoterIDs[:2]...)
 		for index, node := range pair {
 			if stop == stopCrash {
 				node.Config.FS, node.Config.Markers = crashedDisks[index], crashedMarkers[index]
 			}
 		}
 		c.recoverAsSameCluster()
-		c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
-		c.startNodes(c.voterIDs[:2]...)
+		c.StopNodes(slices.Concat(c.VoterIDs[2:], c.SpareIDs)...)
+		c.StartNodes(c.VoterIDs[:2]...)
 		violation = c.findServedRequest(pair)
 	})
 	return violation
 }
 
 func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-		survivorID := c.voterIDs[2]
-		for _, nodeID := range c.spareIDs {
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
+		survivorID := c.VoterIDs[2]
+		for _, nodeID := range c.SpareIDs {
 			c.Nodes[nodeID-1].Disk.IsFull.Store(true) // Repair then has no target.
 		}
-		c.stopNodes(c.voterIDs[:2]...)
+		c.StopNodes(c.VoterIDs[:2]...)
 		c.recoverAsSameCluster()
 		getRecordStatus := func() int {
 			status, _ := c.Send(c.Nodes[survivorID-1], http.MethodGet, "/v1/kv/key0")
 			return status
 		}
 		require.Equal(c, http.StatusOK, getRecordStatus())
-		require.Equal(c, []uint64{survivorID}, c.fetchStatus().Partitions[0].Replicas)
-		c.cutOffNodes(survivorID)
+		require.Equal(c, []uint64{survivorID}, c.FetchStatus().Partitions[0].Replicas)
+		c.CutOffNodes(survivorID)
 		time.Sleep(20 * time.Second)
 		require.Equal(c, http.StatusServiceUnavailable, getRecordStatus())
-		c.reconnectNode(survivorID)
+		c.ReconnectNode(survivorID)
 		require.Equal(c, http.StatusOK, getRecordStatus())
 	})
 }
 
 func TestPartitionWithAQuorumServesInAMinorityOfTheCluster(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-		stoppedIDs := slices.Concat(c.voterIDs[2:], c.spareIDs)
-		c.stopNodes(stoppedIDs...)
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
+		stoppedIDs := slices.Concat(c.VoterIDs[2:], c.SpareIDs)
+		c.StopNodes(stoppedIDs...)
 		c.WriteRecords()
 		time.Sleep(20 * time.Second)
-		knownissue.ExpectFailure(c, c.putRecordsWithin(20*time.Second))
-		c.startNodes(c.spareIDs[0])
-		require.NoError(c, c.putRecordsWithin(20*time.Second))
+		knownissue.ExpectFailure(c, c.PutRecordsWithin(20*time.Second))
+		c.StartNodes(c.SpareIDs[0])
+		require.NoError(c, c.PutRecordsWithin(20*time.Second))
 	})
 }
 
 func TestRecoveryRenewsTheLeasesOfTwoSurvivorsOfSevenNodes(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		systemIDs := c.fetchStatus().SystemPartition.Replicas
-		lostIDs := slices.DeleteFunc(slices.Concat(c.voterIDs[1:], c.spareIDs), func(nodeID uint64) bool { return nodeID == systemIDs[2] })
-		c.stopNodes(lostIDs...)
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		systemIDs := c.FetchStatus().SystemPartition.Replicas
+		lostIDs := slices.DeleteFunc(slices.Concat(c.VoterIDs[1:], c.SpareIDs), func(nodeID uint64) bool { return nodeID == systemIDs[2] })
+		c.StopNodes(lostIDs...)
 		time.Sleep(time.Minute)
 		result, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
 		require.NoError(c, err)
 		time.Sleep(time.Minute)
 		c.Store, err = kvclient.New(kvclient.Config{
-			Endpoints: []string{c.Nodes[c.voterIDs[0]-1].Config.Listen}, ClusterID: result.ClusterID, Network: c.Network.StartHost("later-client"),
+			Endpoints: []string{c.Nodes[c.VoterIDs[0]-1].Config.Listen}, ClusterID: result.ClusterID, Network: c.Network.StartHost("later-client"),
 		})
 		require.NoError(c, err)
 		defer c.Store.Close()
-		require.Equal(c, virtualcluster.RecordCount, c.countScannedRecords())
+		require.Equal(c, virtualcluster.RecordCount, c.CountScannedRecords())
 		c.WriteRecords()
 	})
 }
 
 // Without the zone, this is TestReplacedMinorityServesNothingAfterARecovery.
 func TestMinorityIsReplacedOnlyByAnotherClusterIfThePresentNodesAreOneZone(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-		for _, nodeID := range slices.Concat(c.voterIDs[2:], c.spareIDs) {
-			c.restartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Zone = "other" })
+	recoverytest.Run(t, 5, func(c *recoveryCluster) {
+		for _, nodeID := range slices.Concat(c.VoterIDs[2:], c.SpareIDs) {
+			c.RestartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Zone = "other" })
 			time.Sleep(10 * time.Second)
 		}
-		require.ElementsMatch(c, c.voterIDs, c.GetStatusAfter(time.Minute).Partitions[0].Replicas)
-		c.requireNewClusterID(c.cutOffPair(), c.voterIDs[2])
+		require.ElementsMatch(c, c.VoterIDs, c.GetStatusAfter(time.Minute).Partitions[0].Replicas)
+		c.requireNewClusterID(c.cutOffPair(), c.VoterIDs[2])
 	})
 }

@@ -1,9 +1,8 @@
-package recovery
+package jobrecovery
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -23,33 +22,26 @@ import (
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // tagReader is a job that reads only the keys that start with tag.
 type tagReader func(ctx context.Context, store *kvclient.Client, tag string) error
 
-func findTagIn(interval position.Interval) string {
-	tag := "{0}"
-	for i := 1; !interval.Contains(position.OfKey([]byte(tag))); i++ {
-		tag = fmt.Sprintf("{%d}", i)
-	}
-	return tag
-}
-
 // runReaderAcrossRestart starts read while the partition of its tag is unavailable, and restarts every node while
 // it waits. With isRestore, that loses one record of the tag.
 func runReaderAcrossRestart(t *testing.T, isRestore bool, read tagReader) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+		c := recoverytest.StartOfSize[recoveryCluster](t, 5, 20)
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
-		tag := findTagIn(position.Segment(0, 20))
+		tag := recoverytest.FindTagIn(position.Segment(0, 20))
 		_, putErr := c.Store.Put(t.Context(), []byte(tag+"kept"), nil)
 		require.NoError(t, putErr)
-		restoreDisks := c.snapshotDisks()
+		restoreDisks := c.SnapshotDisks()
 		_, putErr = c.Store.Put(t.Context(), []byte(tag+"lost"), nil)
 		require.NoError(t, putErr)
-		c.stopNodes(slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]...)
+		c.StopNodes(slices.Sorted(slices.Values(c.FetchStatus().Partitions[0].Replicas))[1:]...)
 		time.Sleep(5 * time.Second)
 		result := make(chan error, 1)
 		go func() { result <- read(t.Context(), c.Store, tag) }()
@@ -57,7 +49,7 @@ func runReaderAcrossRestart(t *testing.T, isRestore bool, read tagReader) (err e
 		if isRestore {
 			restoreDisks()
 		} else {
-			c.restartEveryNode(func(*virtualcluster.Node) {})
+			c.RestartEveryNode(func(*virtualcluster.Node) {})
 		}
 		err = <-result
 	})

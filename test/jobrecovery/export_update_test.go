@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"context"
@@ -20,6 +20,7 @@ import (
 	"github.com/telwick/telwick/internal/job/verifyjob"
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 func (c *recoveryCluster) exportSegment(ctx context.Context, location string, options exportjob.ExportOptions) error {
@@ -82,7 +83,7 @@ func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
 		isIncremental bool
 	}{"whole": {}, "segments": {segmentCount: 2}, "increment": {isIncremental: true}} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			recoverytest.Run(t, 3, func(c *recoveryCluster) {
 				var base *archive.Export
 				if test.isIncremental {
 					base, _ = c.exportRecords()
@@ -98,7 +99,7 @@ func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
 }
 
 func TestJSONLinesExportFinishesIfItsPassOutlastsMaxCutAge(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		errs := c.exportWithShortCuts(c.Context(), c.TempDir(), archive.FormatJSONLines, 0, nil)
 		if errs[0] != nil {
 			require.ErrorContains(c, errs[0], "max-cut-age")
@@ -109,7 +110,7 @@ func TestJSONLinesExportFinishesIfItsPassOutlastsMaxCutAge(t *testing.T) {
 
 // An increment reads the earlier updates, to count the deleted keys.
 func TestIncrementResumesIfTheUpdateThatItBuildsOnLosesAFile(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		base, _ := c.exportRecords()
 		location := c.TempDir()
 		ctx, cancel := context.WithCancel(c.Context())

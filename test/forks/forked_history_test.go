@@ -1,4 +1,4 @@
-package recovery
+package forks
 
 import (
 	"fmt"
@@ -11,28 +11,29 @@ import (
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // electOnce makes the first two voters elect a leader in the next term.
 func (c *recoveryCluster) electOnce() {
-	require.NoError(c, c.Admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, c.voterIDs[1]))
+	require.NoError(c, c.Admin.TransferLeader(c.NewTimeoutContext(time.Minute), c.PartitionID, c.VoterIDs[1]))
 }
 
 func (c *recoveryCluster) moveAbsentVoter() {
-	c.movePartition(c.partitionID, c.voterIDs[2], c.spareIDs[0])
+	c.MovePartition(c.PartitionID, c.VoterIDs[2], c.SpareIDs[0])
 }
 
 // findDivergentLeader lets each voter lead, and returns an error unless each has exactly the second history.
 func (c *recoveryCluster) findDivergentLeader() error {
-	for _, partition := range c.fetchStatus().Partitions {
+	for _, partition := range c.FetchStatus().Partitions {
 		for _, nodeID := range partition.Replicas {
-			require.NoError(c, c.Admin.TransferLeader(c.newTimeoutContext(time.Minute), partition.ID, nodeID))
-			if err := c.findMissingHistoryKey("after-restore"); err != nil {
+			require.NoError(c, c.Admin.TransferLeader(c.NewTimeoutContext(time.Minute), partition.ID, nodeID))
+			if err := c.FindMissingHistoryKey("after-restore"); err != nil {
 				return fmt.Errorf("under the leader %d: %w", nodeID, err)
 			}
-			if count := c.countScannedRecords(); count != virtualcluster.RecordCount+historyKeyCount {
-				return fmt.Errorf("a scan under the leader %d has %d records, expected %d", nodeID, count, virtualcluster.RecordCount+historyKeyCount)
+			if count := c.CountScannedRecords(); count != virtualcluster.RecordCount+recoverytest.HistoryKeyCount {
+				return fmt.Errorf("a scan under the leader %d has %d records, expected %d", nodeID, count, virtualcluster.RecordCount+recoverytest.HistoryKeyCount)
 			}
 		}
 	}
@@ -43,39 +44,39 @@ func (c *recoveryCluster) findDivergentLeader() error {
 // from that history, the status must name the remedy, and the remedy must continue the other history and report the lost writes.
 func (c *recoveryCluster) requireStopAndRecovery() {
 	c.Helper()
-	store := c.newJobClient()
+	store := c.NewJobClient()
 	defer store.Close()
-	for index := range historyKeyCount {
-		_, err := store.Get(c.newTimeoutContext(time.Second), fmt.Appendf(nil, "before-restore-%02d", index))
+	for index := range recoverytest.HistoryKeyCount {
+		_, err := store.Get(c.NewTimeoutContext(time.Second), fmt.Appendf(nil, "before-restore-%02d", index))
 		require.Error(c, err)
-		_, err = store.Get(c.newTimeoutContext(time.Second), fmt.Appendf(nil, "after-restore-%02d", index))
+		_, err = store.Get(c.NewTimeoutContext(time.Second), fmt.Appendf(nil, "after-restore-%02d", index))
 		require.NotErrorIs(c, err, kvclient.ErrNotFound)
 	}
-	status := c.fetchStatus()
+	status := c.FetchStatus()
 	require.Equal(c, health.KindForked, status.Problems[0].Kind, status.Problems)
 	require.Contains(c, status.Problems[0].Message, "telwick cluster recover")
 	require.NotZero(c, status.UnavailablePartitionCount, status.Problems)
-	c.recoverCluster()
-	c.waitForHealthyPartitions()
+	c.RecoverCluster()
+	c.WaitForHealthyPartitions()
 	require.NoError(c, c.findDivergentLeader())
 	c.WaitUntil("the returning node reports its lost writes", func() bool {
 		lostCount := 0
-		for _, problem := range c.listLostWriteProblems() {
+		for _, problem := range c.ListLostWriteProblems() {
 			var nodeID, recordCount int
 			_, err := fmt.Sscanf(problem.Message, "node %d has quarantined %d records and 0 deletions", &nodeID, &recordCount)
-			if require.NoError(c, err, problem.Message); problem.NodeID == c.voterIDs[0] {
+			if require.NoError(c, err, problem.Message); problem.NodeID == c.VoterIDs[0] {
 				lostCount += recordCount
 			}
 		}
-		return lostCount == historyKeyCount
+		return lostCount == recoverytest.HistoryKeyCount
 	})
-	c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
+	c.requireQuarantinedHistoryKeys(c.VoterIDs[0], "before-restore")
 }
 
 func (c *recoveryCluster) restartFirstVoters() {
 	for range 6 {
-		c.stopNodes(c.voterIDs[:2]...)
-		c.startNodes(c.voterIDs[:2]...)
+		c.StopNodes(c.VoterIDs[:2]...)
+		c.StartNodes(c.VoterIDs[:2]...)
 		time.Sleep(10 * time.Second)
 	}
 }
@@ -96,18 +97,18 @@ func TestUndeclaredForkStopsUntilARecovery(t *testing.T) {
 		"transfer":   (*recoveryCluster).electOnce,
 		"transfers":  (*recoveryCluster).raiseTerm,
 		"restarts":   (*recoveryCluster).restartFirstVoters,
-		"split":      (*recoveryCluster).splitFirstPartition,
+		"split":      (*recoveryCluster).SplitFirstPartition,
 		"truncation": (*recoveryCluster).truncateLogs,
 	}
 	for lostChange := range changes {
 		for _, laterChange := range []string{"none", "split", "truncation"} {
 			for _, hasLaterQuorum := range []bool{false, true} {
 				t.Run(fmt.Sprintf("lost=%s,later=%s,quorum=%t", lostChange, laterChange, hasLaterQuorum), func(t *testing.T) {
-					runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+					recoverytest.Run(t, 3, func(c *recoveryCluster) {
 						changeLost, changeLater := func() { changes[lostChange](c) }, func() { changes[laterChange](c) }
 						if hasLaterQuorum {
 							c.writeForkedHistories(changeLost, changeLater)
-							c.startNodes(c.voterIDs[0])
+							c.StartNodes(c.VoterIDs[0])
 							time.Sleep(10 * time.Second)
 						} else {
 							c.forkHistory(changeLost, changeLater)
@@ -122,21 +123,21 @@ func TestUndeclaredForkStopsUntilARecovery(t *testing.T) {
 
 // The two returning nodes are a quorum of the lost history.
 func TestUndeclaredForkWithALostMoveStopsBothQuorums(t *testing.T) {
-	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
-		c.captureImage(c.spareIDs[0]) // The node keeps its marker from now on.
+	recoverytest.Run(t, 4, func(c *recoveryCluster) {
+		c.CaptureImage(c.SpareIDs[0]) // The node keeps its marker from now on.
 		c.writeForkedHistories(func() {
 			c.moveAbsentVoter()
-			c.stopNodes(c.spareIDs[0])
+			c.StopNodes(c.SpareIDs[0])
 		}, func() {})
-		c.startNodes(c.voterIDs[0], c.spareIDs[0])
+		c.StartNodes(c.VoterIDs[0], c.SpareIDs[0])
 		time.Sleep(time.Minute)
 		c.requireStopAndRecovery()
 	})
 }
 
 func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testing.T) {
-	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
-		returningID, restoredID, addedID := c.voterIDs[0], c.voterIDs[1], c.spareIDs[0]
+	recoverytest.Run(t, 4, func(c *recoveryCluster) {
+		returningID, restoredID, addedID := c.VoterIDs[0], c.VoterIDs[1], c.SpareIDs[0]
 		// The link to the added replica opens only for a snapshot, so that the returning node wins each election.
 		blockAddedNode := func() { c.BlockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", addedID-1)) }
 		var isHealed atomic.Bool
@@ -147,7 +148,7 @@ func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testin
 		}}
 		c.writeForkedHistories(c.raiseTerm, c.moveAbsentVoter)
 		blockAddedNode()
-		c.startNodes(returningID)
+		c.StartNodes(returningID)
 		for range 6 {
 			time.Sleep(15 * time.Second)
 			c.Network.Heal()

@@ -1,4 +1,4 @@
-package recovery
+package timeline
 
 import (
 	"context"
@@ -19,6 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -48,10 +49,10 @@ func runPowerCutCluster(t *testing.T, prepare, test func(c *powerCutCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &powerCutCluster{reachedSignal: make(chan struct{}), resumeSignal: make(chan struct{})}
 		nodeCount := uint64(0)
-		c.recoveryCluster = &recoveryCluster{testCluster: startClusterOfSize(t, 5, 10, func(config *server.Config) {
+		c.recoveryCluster = recoverytest.StartOfSize[recoveryCluster](t, 5, 10, func(config *server.Config) {
 			nodeCount++
 			config.Markers, config.Hooks = &lineage.MemoryMarkers{}, c.newBreakpointHooks(nodeCount)
-		})}
+		})
 		defer c.Network.Heal()
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
 		for index := 0; c.healthyKey == ""; index++ {
@@ -83,14 +84,14 @@ func (c *powerCutCluster) newBreakpointHooks(nodeID uint64) *testhook.Hooks {
 func (c *powerCutCluster) rebootNodes(stoppedIDs, startedIDs []uint64) {
 	// No node sees another's absence for long enough to exclude it.
 	for _, nodeID := range stoppedIDs {
-		c.cutOffNodes(nodeID)
+		c.CutOffNodes(nodeID)
 		c.Nodes[nodeID-1].Cancel()
 	}
-	c.stopNodes(stoppedIDs...)
+	c.StopNodes(stoppedIDs...)
 	for _, nodeID := range stoppedIDs {
 		c.Nodes[nodeID-1].Config.Markers = &lineage.MemoryMarkers{}
 	}
-	c.startNodes(startedIDs...)
+	c.StartNodes(startedIDs...)
 }
 
 // startCommandUntil starts a recovery, which node 1 coordinates, and returns when nodeID has stopped at point.
@@ -125,7 +126,7 @@ func (c *recoveryCluster) newOperator(host string, nodeIDs ...uint64) *admin.Cli
 func (c *powerCutCluster) crashAtBreakpoint(nodeIDs ...uint64) {
 	// The process runs on until it has stopped, and none of its later messages may arrive.
 	for _, nodeID := range nodeIDs {
-		c.getHost(nodeID).PowerOff()
+		c.GetHost(nodeID).PowerOff()
 	}
 	synctest.Wait() // No file changes during the copies.
 	var configs []server.Config
@@ -143,12 +144,12 @@ func (c *powerCutCluster) crashAtBreakpoint(nodeIDs ...uint64) {
 	}
 }
 
-// startNodes gives each node a new host, since a crash leaves the former one without power.
-func (c *powerCutCluster) startNodes(nodeIDs ...uint64) {
+// StartNodes gives each node a new host, since a crash leaves the former one without power.
+func (c *powerCutCluster) StartNodes(nodeIDs ...uint64) {
 	for _, nodeID := range nodeIDs {
 		c.Nodes[nodeID-1].Config.Network = c.Network.StartHost(fmt.Sprint("n", nodeID-1))
 	}
-	c.recoveryCluster.startNodes(nodeIDs...)
+	c.recoveryCluster.StartNodes(nodeIDs...)
 }
 
 func (c *powerCutCluster) isSealed(nodeID uint64) bool {
@@ -159,18 +160,18 @@ func (c *powerCutCluster) isSealed(nodeID uint64) bool {
 // requireNoPause requires that a partition with a quorum serves within 15 s.
 func (c *powerCutCluster) requireNoPause() {
 	time.Sleep(time.Second) // A node that is about to be sealed has then stopped serving.
-	_, err := c.Store.Put(c.newTimeoutContext(14*time.Second), []byte(c.healthyKey), []byte("value"))
+	_, err := c.Store.Put(c.NewTimeoutContext(14*time.Second), []byte(c.healthyKey), []byte("value"))
 	require.NoError(c, err)
 }
 
 // requireOneRecovery requires a repaired cluster with every record, in which only node 5 has lost its identity.
 func (c *powerCutCluster) requireOneRecovery() {
-	c.startNodes(absentNodeID)
+	c.StartNodes(absentNodeID)
 	c.WaitUntil("the absent node has set its data aside", func() bool { return len(c.Nodes[absentNodeID-1].ListQuarantined(c.T)) > 0 })
 	c.WaitForReadiness(c.Nodes[absentNodeID-1], http.StatusOK)
-	c.requireFullReplication()
+	c.RequireFullReplication()
 	c.WriteRecords()
-	status := c.fetchStatus()
+	status := c.FetchStatus()
 	require.NotEmpty(c, status.Recoveries)
 	for _, recovery := range status.Recoveries {
 		require.Equal(c, "present", recovery.Quorum)
@@ -188,7 +189,7 @@ func (c *powerCutCluster) requireOneRecovery() {
 // finishRecovery repeats a command whose attempt may have been aborted.
 func (c *powerCutCluster) finishRecovery() {
 	time.Sleep(40 * time.Second)
-	if len(c.fetchStatus().Recoveries) == 0 {
+	if len(c.FetchStatus().Recoveries) == 0 {
 		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.NoError(c, err)
 	}
@@ -200,7 +201,7 @@ func TestRecoveryAfterAPowerCutPausesHealthyPartitionsBriefly(t *testing.T) {
 		preview, err := c.Admin.PreviewRecovery(c.Context())
 		require.NoError(c, err)
 		require.Equal(c, []uint64{absentNodeID}, preview.AbsentNodeIDs)
-		require.Len(c, preview.Intervals, c.fetchStatus().UnavailablePartitionCount)
+		require.Len(c, preview.Intervals, c.FetchStatus().UnavailablePartitionCount)
 
 		var result *admin.RecoveryResult
 		var isDone atomic.Bool
@@ -209,12 +210,12 @@ func TestRecoveryAfterAPowerCutPausesHealthyPartitionsBriefly(t *testing.T) {
 			result, err = c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		}()
 		for ; !isDone.Load(); time.Sleep(20 * time.Millisecond) {
-			_, err := c.Store.Put(c.newTimeoutContext(3*time.Second), []byte(c.healthyKey), []byte("value"))
+			_, err := c.Store.Put(c.NewTimeoutContext(3*time.Second), []byte(c.healthyKey), []byte("value"))
 			require.NoError(c, err)
 		}
 		require.NoError(c, err)
 		require.Equal(c, preview.Intervals, result.Intervals)
-		require.Zero(c, c.fetchStatus().UnavailablePartitionCount)
+		require.Zero(c, c.FetchStatus().UnavailablePartitionCount)
 		_, err = c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.ErrorIs(c, err, pb.ErrNothingToRecover)
 		c.requireOneRecovery()
@@ -238,7 +239,7 @@ func TestOneCommandOutlastsTheRestartOfANodeAtEachStep(t *testing.T) {
 		result, kill := c.startCommandUntil(nodeID, point)
 		defer kill()
 		c.crashAtBreakpoint(nodeID)
-		c.startNodes(nodeID)
+		c.StartNodes(nodeID)
 		require.NoError(c, <-result)
 		c.requireOneRecovery()
 	})
@@ -250,7 +251,7 @@ func TestCrashOfANodeAndTheCommandAtEachStepEndsThePause(t *testing.T) {
 		kill()
 		c.crashAtBreakpoint(nodeID)
 		c.requireNoPause()
-		c.startNodes(nodeID)
+		c.StartNodes(nodeID)
 		c.finishRecovery()
 	})
 }
@@ -259,7 +260,7 @@ func TestCutOffOfANodeAtEachStepEndsThePause(t *testing.T) {
 	runAtEachStep(t, func(c *powerCutCluster, nodeID uint64, point testhook.Point) {
 		_, kill := c.startCommandUntil(nodeID, point)
 		kill()
-		c.cutOffNodes(nodeID)
+		c.CutOffNodes(nodeID)
 		close(c.resumeSignal)
 		c.requireNoPause()
 		time.Sleep(time.Minute)
@@ -274,7 +275,7 @@ func TestCutOffOfTheCoordinatorAfterEveryNodeStoredThePlanEndsThePause(t *testin
 		_, kill := c.startCommandUntil(1, testhook.RecoveryAfterStore)
 		kill()
 		synctest.Wait() // The others then store the plan too.
-		c.cutOffNodes(1)
+		c.CutOffNodes(1)
 		close(c.resumeSignal)
 		c.requireNoPause()
 		c.Network.Heal()
@@ -287,7 +288,7 @@ func TestCrashOfEveryNodeAtEachStepEndsThePause(t *testing.T) {
 		_, kill := c.startCommandUntil(nodeID, point)
 		kill()
 		c.crashAtBreakpoint(1, 2, 3, 4)
-		c.startNodes(1, 2, 3, 4)
+		c.StartNodes(1, 2, 3, 4)
 		c.requireNoPause()
 		c.finishRecovery()
 	})
@@ -325,10 +326,10 @@ func TestNodeThatReturnsDuringTheLeaseWaitKeepsItsData(t *testing.T) {
 		result, kill := c.startCommandUntil(1, testhook.RecoveryAfterExclusion)
 		defer kill()
 		close(c.resumeSignal)
-		c.startNodes(absentNodeID)
+		c.StartNodes(absentNodeID)
 		require.ErrorIs(c, <-result, pb.ErrNothingToRecover)
-		c.requireFullReplication()
-		require.Empty(c, c.fetchStatus().Recoveries)
+		c.RequireFullReplication()
+		require.Empty(c, c.FetchStatus().Recoveries)
 		require.Empty(c, c.Nodes[absentNodeID-1].ListQuarantined(c.T))
 	})
 }
@@ -340,10 +341,10 @@ func TestMinorityWithAnUndecidedPlanContinuesOnlyAsANewCluster(t *testing.T) {
 		kill()
 		synctest.Wait() // The others then store the plan too.
 		c.crashAtBreakpoint(1, 2, 3, 4)
-		c.startNodes(1, 2)
+		c.StartNodes(1, 2)
 		time.Sleep(time.Minute)
 		require.True(c, c.isSealed(1) && c.isSealed(2))
-		require.Contains(c, fmt.Sprint(c.fetchStatus().Nodes[0].Alarms), "sealed")
+		require.Contains(c, fmt.Sprint(c.FetchStatus().Nodes[0].Alarms), "sealed")
 		operator := c.newOperator("second-command", 1, 2)
 		_, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
 		require.ErrorContains(c, err, "--new-cluster-id")
@@ -377,9 +378,9 @@ func TestNodeThatMissesTheCommitAndALaterRecoverySetsItsDataAside(t *testing.T) 
 		c.rebootNodes([]uint64{1, 2, 4}, []uint64{1, 2, 4})
 		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.NoError(c, err)
-		c.startNodes(3)
+		c.StartNodes(3)
 		c.WaitUntil("node 3 has set its data aside", func() bool { return len(c.Nodes[2].ListQuarantined(c.T)) > 0 })
-		c.requireFullReplication()
+		c.RequireFullReplication()
 	})
 }
 
@@ -389,19 +390,19 @@ func TestPresentNodeThatIsRestoredToTheEarlierTimelineSetsItsDataAside(t *testin
 		oldDisk := c.CopyDisk(c.Nodes[2])
 		_, err := c.Admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.NoError(c, err)
-		c.requireFullReplication()
-		c.restartOnDisks([]uint64{3}, oldDisk)
+		c.RequireFullReplication()
+		c.RestartOnDisks([]uint64{3}, oldDisk)
 		c.WaitUntil("node 3 has set its data aside", func() bool { return len(c.Nodes[2].ListQuarantined(c.T)) > 0 })
 		c.WaitForReadiness(c.Nodes[2], http.StatusOK)
-		c.requireFullReplication()
+		c.RequireFullReplication()
 	})
 }
 
 func TestRecoveryRaisesTheFeatureLevelOnceThePresentNodesAreUpgraded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &powerCutCluster{recoveryCluster: &recoveryCluster{testCluster: startClusterOfSize(t, 5, 10, func(config *server.Config) {
+		c := &powerCutCluster{recoveryCluster: recoverytest.StartOfSize[recoveryCluster](t, 5, 10, func(config *server.Config) {
 			config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Level1) }}
-		})}}
+		})}
 		time.Sleep(5 * time.Second)
 		c.rebootNodes([]uint64{1, 2, 3, 4, 5}, []uint64{4})
 		for _, node := range c.Nodes[:3] {
@@ -411,12 +412,12 @@ func TestRecoveryRaisesTheFeatureLevelOnceThePresentNodesAreUpgraded(t *testing.
 		_, err := c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.ErrorContains(t, err, "node 4 at n3:7400 runs an earlier release")
 
-		c.stopNodes(4)
+		c.StopNodes(4)
 		c.Nodes[3].Config.Hooks = nil
-		c.startNodes(4)
+		c.StartNodes(4)
 		_, err = c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.NoError(t, err)
-		require.EqualValues(t, feature.Level2, c.fetchStatus().FeatureLevel)
+		require.EqualValues(t, feature.Level2, c.FetchStatus().FeatureLevel)
 		c.Nodes[absentNodeID-1].Config.Hooks = nil
 		c.requireOneRecovery()
 	})
@@ -442,12 +443,12 @@ func TestAutomaticRecoveryIsOffByDefault(t *testing.T) {
 
 func TestAutomaticRecoveryLeavesALostQuorumToTheOperator(t *testing.T) {
 	runPowerCutCluster(t, enableAutomaticRecovery, func(c *powerCutCluster) {
-		c.stopNodes(4)
+		c.StopNodes(4)
 		preview, err := c.Admin.PreviewRecovery(c.Context())
 		require.NoError(c, err)
 		require.True(c, slices.ContainsFunc(preview.Intervals, func(interval admin.RecoveredInterval) bool { return interval.Quorum == "lost" }))
 		require.Empty(c, c.GetStatusAfter(5*time.Minute).Recoveries)
-		c.startNodes(4)
+		c.StartNodes(4)
 		require.NotEmpty(c, c.GetStatusAfter(3*time.Minute).Recoveries)
 		c.requireOneRecovery()
 	})

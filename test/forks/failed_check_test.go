@@ -1,4 +1,4 @@
-package recovery
+package forks
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -20,7 +21,7 @@ func (c *recoveryCluster) dropStoredKey(nodeID uint64, key []byte) {
 	require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", "30s"))
 	time.Sleep(time.Minute) // The log then no longer has the key.
 	require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", "24h"))
-	c.restartNode(nodeID, func(node *virtualcluster.Node) {
+	c.RestartNode(nodeID, func(node *virtualcluster.Node) {
 		engine, err := storage.Open(storage.Options{FS: node.Disk, Directory: "/data/v1/store"})
 		require.NoError(c, err)
 		batch := engine.NewBatch()
@@ -31,11 +32,11 @@ func (c *recoveryCluster) dropStoredKey(nodeID uint64, key []byte) {
 }
 
 func TestScanThatADifferingReplicaHasServedIsNamedAfterACheck(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.putHistoryKeys("dropped")
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		c.PutHistoryKeys("dropped")
 		c.dropStoredKey(3, []byte("dropped-00"))
-		c.transferLeadership(c.partitionID, 3)
-		store, scanTime, scannedCount := c.newJobClient(), time.Now(), 0
+		c.TransferLeadership(c.PartitionID, 3)
+		store, scanTime, scannedCount := c.NewJobClient(), time.Now(), 0
 		defer store.Close()
 		time.Sleep(5 * time.Second) // The directory then names the new leader.
 		var checkpoint *kvclient.Checkpoint
@@ -43,7 +44,7 @@ func TestScanThatADifferingReplicaHasServedIsNamedAfterACheck(t *testing.T) {
 			checkpoint, scannedCount = page.Checkpoint(), scannedCount+len(page.Records)
 			return nil
 		}))
-		require.Equal(c, virtualcluster.RecordCount+historyKeyCount-1, scannedCount)
+		require.Equal(c, virtualcluster.RecordCount+recoverytest.HistoryKeyCount-1, scannedCount)
 
 		report, err := c.Admin.CheckCluster(c.Context(), nil)
 		require.NoError(c, err)
@@ -51,11 +52,11 @@ func TestScanThatADifferingReplicaHasServedIsNamedAfterACheck(t *testing.T) {
 		rollbacks, err := store.FindRollbacks(c.Context(), checkpoint)
 		require.NoError(c, err)
 		require.NotEmpty(c, rollbacks)
-		c.waitForHealthyPartitions()
-		recoveries := c.fetchStatus().Recoveries
+		c.WaitForHealthyPartitions()
+		recoveries := c.FetchStatus().Recoveries
 		require.Len(c, recoveries, 1)
 		require.Equal(c, loss.KindFailedCheck, recoveries[0].Kind)
 		require.WithinRange(c, scanTime, recoveries[0].Since, recoveries[0].Time)
-		require.Equal(c, virtualcluster.RecordCount+historyKeyCount, c.countScannedRecords())
+		require.Equal(c, virtualcluster.RecordCount+recoverytest.HistoryKeyCount, c.CountScannedRecords())
 	})
 }

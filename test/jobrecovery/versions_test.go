@@ -1,4 +1,4 @@
-package recovery
+package jobrecovery
 
 import (
 	"testing"
@@ -6,15 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/recoverytest"
 )
 
 func TestLostVersionSatisfiesNoConditionAfterARestoreOfEveryDisk(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		key, restoreDisks := []byte("key"), c.snapshotDisks()
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		key, restoreDisks := []byte("key"), c.SnapshotDisks()
 		lostVersion, err := c.Store.Put(c.Context(), key, []byte("lost"))
 		require.NoError(c, err)
 		restoreDisks()
-		store := c.newJobClient()
+		store := c.NewJobClient()
 		defer store.Close()
 		_, err = store.Put(c.Context(), key, []byte("later"))
 		require.NoError(c, err)

@@ -1,0 +1,2 @@
+// Package forks tests, on virtual time, partitions with two histories.
+package forks

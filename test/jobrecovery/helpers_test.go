@@ -1,0 +1,6 @@
+package jobrecovery
+
+import "github.com/telwick/telwick/test/recoverytest"
+
+// recoveryCluster carries the helpers that only this package uses.
+type recoveryCluster struct{ *recoverytest.Cluster }
