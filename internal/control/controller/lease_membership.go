@@ -72,9 +72,9 @@ func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (mustWait bool) {
 	isDue := lacksRedundancy || now.Sub(l.membershipReviewTime) >= membershipReviewInterval
 	if isDue && feature.Level(l.table.GetFeatureLevels().GetActive()) >= feature.Level2 {
 		l.membershipReviewTime = now
-		l.advanceLeaseMembershipLocked()
+		l.isMembershipChangeDeferred = l.advanceLeaseMembershipLocked()
 	}
-	if !lacksRedundancy || !l.isMembershipChangingLocked(committed) {
+	if !lacksRedundancy || (!l.isMembershipChangeDeferred && !l.isMembershipChangingLocked(committed)) {
 		l.membershipWaitTime = now
 		return false
 	}
@@ -102,29 +102,36 @@ func (c *Controller) isMembershipChangingLocked(committed *pb.LeaseMembership) b
 //
 // Counterexample with one commit: nodes 1 and 2 of three add nodes 4 and 5, and node 3 learns of neither.
 // Nodes 2 and 3 then recover without the others, while 1, 4 and 5 renew their leases.
-func (c *Controller) advanceLeaseMembershipLocked() {
+//
+// It defers the first commit until the nodes that have stored the current membership can renew a lease of the new set. A silent
+// node counts as up for some seconds, and no commit could undo a set that ends every lease.
+func (c *Controller) advanceLeaseMembershipLocked() (isDeferred bool) {
 	current := c.config.Router.Table.FindLeaseMembership()
 	if current.Compare(c.table.GetLeaseMembership()) < 0 {
-		return // The last change is not yet committed.
+		return false // The last change is not yet committed.
 	}
 	mapHolders := sync.OnceValue(c.table.MapReplicaHolders)
 	next := &pb.LeaseMembership{TimelineNumber: current.TimelineNumber, Index: current.Index + 1, Members: current.Members}
+	hasStored := func(nodeID uint64) bool {
+		return c.nodes[nodeID] != nil && c.nodes[nodeID].storedMembershipIndex >= current.Index
+	}
 	if len(current.FormerMembers) > 0 {
-		hasStored := func(nodeID uint64) bool {
-			return c.nodes[nodeID] != nil && c.nodes[nodeID].storedMembershipIndex >= current.Index
-		}
 		if isConfirmedBy(current, hasStored, mapHolders) {
 			c.setLeaseMembershipLocked(next)
 		}
-		return
+		return false
 	}
 	chosen := c.chooseLeaseMembersLocked(current, mapHolders)
 	if len(chosen) > 0 && !slices.EqualFunc(chosen, current.Members, func(a, b *pb.ZoneMembers) bool { return proto.Equal(a, b) }) {
+		if !chosen.CanRenew(hasStored) {
+			return true
+		}
 		next.Members, next.FormerMembers = chosen, current.Members
 	} else if current.Index > 0 {
-		return
+		return false
 	}
 	c.setLeaseMembershipLocked(next)
+	return false
 }
 
 func (c *Controller) setLeaseMembershipLocked(membership *pb.LeaseMembership) {

@@ -64,6 +64,8 @@ type planLoop struct {
 	groupingTime time.Time
 	// membershipReviewTime is that of the last advanceLeaseMembershipLocked.
 	membershipReviewTime time.Time
+	// isMembershipChangeDeferred is the result of that call.
+	isMembershipChangeDeferred bool
 	// membershipWaitTime is when plans last had no change of the lease's membership to wait for.
 	membershipWaitTime time.Time
 	// The total size has been near referenceSize since referenceTime.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,5 +72,34 @@ func TestLeaseKeepsItsFormerMembersUntilAMajorityHasStoredTheChange(t *testing.T
 		requireMembers(table, []uint64{1, 2}, []uint64{1, 2, 3})
 		reportMembershipIndex(t, c, 2, 1, 2)
 		requireMembers(table, []uint64{1, 2}, nil)
+	})
+}
+
+// Nodes 4 to 7 are the identities of machines that ran on wrong data directories. They end together, and are not yet marked down.
+func TestLeaseMembershipGainsNoSilentNodeThatEndsEveryLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, table := startController(t, newStore(t))
+		report := func(nodeCount, maxIndex uint64) {
+			for range 2 * minMemberUptime / membershipReviewInterval {
+				for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
+					report := makeLevelReport(nodeID, nodeLevels{2, 2})
+					report.LeaseMembershipIndex, report.ReplicaCount = min(table.GetLeaseMembership().GetIndex(), maxIndex), 2
+					_, err := c.HandleReport(t.Context(), report)
+					require.NoError(t, err)
+				}
+				time.Sleep(membershipReviewInterval)
+			}
+		}
+		report(3, 1)
+		report(6, 1)
+		report(7, 1)
+		pending := table.GetLeaseMembership()
+		require.Equal(t, []uint64{1, 2, 3, 4, 5, 6}, pb.LeaseSet(pending.Members).ListNodeIDs())
+		require.NotEmpty(t, pending.FormerMembers)
+
+		report(3, math.MaxUint64)
+		membership := table.GetLeaseMembership()
+		require.True(t, membership.CanRenew(func(nodeID uint64) bool { return nodeID <= 3 }), "%v", membership)
+		require.Empty(t, membership.FormerMembers)
 	})
 }
