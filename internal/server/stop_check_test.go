@@ -49,15 +49,18 @@ func TestStopCheckRefusesToLeaveAMinorityOfTheNodes(t *testing.T) {
 			_, err := c.Admin.MovePartition(t.Context(), partitions[index].ID, 1, nodeID)
 			require.NoError(t, err)
 		}
-		time.Sleep(time.Minute)
 
-		risks, err := c.Admin.CheckStop(t.Context(), stoppingIDs[:3])
-		require.NoError(t, err)
-		require.Empty(t, risks)
-		risks, err = c.Admin.CheckStop(t.Context(), stoppingIDs)
-		require.NoError(t, err)
-		require.Len(t, risks, len(partitions)+1)
-		require.Equal(t, []uint64{2, 3}, risks[0].MinorityNodeIDs)
+		// The added nodes become lease members after the first checks, as they may between a check and the stop.
+		for range 2 {
+			risks, err := c.Admin.CheckStop(t.Context(), stoppingIDs[:3])
+			require.NoError(t, err)
+			require.Empty(t, risks)
+			risks, err = c.Admin.CheckStop(t.Context(), stoppingIDs)
+			require.NoError(t, err)
+			require.Len(t, risks, len(partitions)+1)
+			require.Equal(t, []uint64{2, 3}, risks[0].MinorityNodeIDs)
+			time.Sleep(time.Minute)
+		}
 
 		for _, nodeID := range stoppingIDs {
 			require.NoError(t, c.Nodes[nodeID-1].Stop())

@@ -113,7 +113,8 @@ func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
 func (s *statusCollection) findMinorityNodes(stoppingIDs []uint64) map[uint64]bool {
 	isStaying := func(nodeID uint64) bool { return s.answers[nodeID] != nil && !slices.Contains(stoppingIDs, nodeID) }
 	isMinority := map[uint64]bool{}
-	if !s.table.FindLeaseMembership().CanRenew(isStaying) {
+	membership := s.table.FindLeaseMembership()
+	if !membership.CanRenew(isStaying) || !s.addLeaseCandidates(membership.Members, stoppingIDs).CanRenew(isStaying) {
 		for nodeID := range s.answers {
 			if isStaying(nodeID) {
 				isMinority[nodeID] = true
@@ -121,6 +122,15 @@ func (s *statusCollection) findMinorityNodes(stoppingIDs []uint64) map[uint64]bo
 		}
 	}
 	return isMinority
+}
+
+// addLeaseCandidates returns members with each of nodeIDs that the controller may admit between the check and the stop.
+func (s *statusCollection) addLeaseCandidates(members pb.LeaseSet, nodeIDs []uint64) pb.LeaseSet {
+	memberIDs := members.ListNodeIDs()
+	return pb.NewLeaseSet(slices.DeleteFunc(s.table.ListNodes(), func(node *pb.NodeRecord) bool {
+		isCandidate := slices.Contains(nodeIDs, node.Id) && s.answers[node.Id] != nil && node.IsActive()
+		return !isCandidate && !slices.Contains(memberIDs, node.Id)
+	}))
 }
 
 func (s *statusCollection) findStopRisks(isCaughtUp map[replicaKey]bool, isMinority map[uint64]bool) (risks []StopRisk) {
