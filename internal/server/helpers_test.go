@@ -34,7 +34,7 @@ func (c *testCluster) requireRepaired(node *virtualcluster.Node) (nodeID uint64)
 				nodeID = member.ID
 			}
 		}
-		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount+status.MovingPartitionCount == 0
+		return nodeID != 0 && status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount+status.MovingPartitionCount == 0
 	})
 	require.NoError(c, c.Nodes[0].Stop()) // The repaired node is now needed for every majority.
 	actualCount := 0
