@@ -1,13 +1,20 @@
 package holds
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func newCopyJob(t *testing.T, source, destination processCluster, flags ...string) *jobtest.CopyJob {
@@ -90,6 +97,59 @@ func TestCopyCarriesAHoldThatIsRemovedAndAddedAgainDuringItsPass(t *testing.T) {
 	source.Run(t, 0, arguments...)
 	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
 	command.WaitForExit(t, 0)
+	requireSameState(t, source, destination)
+}
+
+// addHoldToPartition has the effect of a `hold add` that has reached only partition.
+func (c processCluster) addHoldToPartition(t *testing.T, partition admin.Partition, added hold.Hold) {
+	pool := wire.NewPool(&wire.Dialer{})
+	defer pool.Close()
+	request := &pb.WriteRequest{PartitionId: partition.ID, ClientId: 1, Sequence: 1, IssuedAt: time.Now().UnixMilli(),
+		HoldChange: &pb.HoldChange{Start: added.Interval().Start.Encode(), End: partition.End.Encode(), Holds: hold.Append(nil, added)}}
+	jobtest.WaitUntil(t, "the leader has added the hold", func() bool {
+		return slices.ContainsFunc(c.Endpoints(), func(address string) bool {
+			_, err := wire.MethodWrite.Call(t.Context(), pool, wire.Target{Address: address}, request)
+			return err == nil
+		})
+	})
+}
+
+func TestCopyUpdatesAKeyThatAnInterruptedHoldAddHasMissed(t *testing.T) {
+	t.Parallel()
+	const firstKey, lastKey = "{u}/1000", "{u}/1999"
+	records := jobtest.RecordMap{}
+	for index := 1000; index < 2000; index++ {
+		records[fmt.Sprint("{u}/", index)] = "old"
+	}
+	source, destination := startCluster(t, records), startCluster(t, nil)
+	source.Run(t, 0, "cluster", "set", "max-atomic-tag-size", "0")
+	operator := admin.New(admin.Config{Endpoints: source.Endpoints()})
+	defer operator.Close()
+	locateKey := func(key string) admin.Partition {
+		partition, err := operator.LocatePartition(t.Context(), []byte(key))
+		require.NoError(t, err)
+		return partition
+	}
+	jobtest.WaitUntil(t, "the tag spans two partitions", func() bool {
+		_, err := operator.SplitPartition(t.Context(), locateKey(firstKey).ID)
+		return err == nil && locateKey(firstKey).ID != locateKey(lastKey).ID
+	})
+	source.addHoldToPartition(t, locateKey("{u}/"), newPrefixHold("case", "{u}/"))
+	newCopyJob(t, source, destination).Run(t, 0)
+	source.PutRecords(t, jobtest.RecordMap{lastKey: "new"})
+	source.Run(t, 0, "hold", "add", "--case", "case", "--prefix", "{u}/")
+
+	job := newCopyJob(t, source, destination, "--delete")
+	command := job.Start(t)
+	violation := command.Wait()
+	if violation != nil {
+		require.Contains(t, command.Stderr.String(), "under a legal hold, and were neither overwritten nor deleted:\n  \""+lastKey)
+	}
+	knownissue.ExpectFailure(t, violation)
+
+	// The documented remedy.
+	destination.Run(t, 0, "hold", "remove", "--case", "case")
+	job.Run(t, 0)
 	requireSameState(t, source, destination)
 }
 
