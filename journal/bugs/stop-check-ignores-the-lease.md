@@ -22,3 +22,5 @@
 The check therefore also counts an empty node that the controller never admits, and errs towards a refusal.
 
 **Test.** The same test, which now also checks before the admission.
+
+In those seeds the client's error said that the replica waited for nodes, some of which ran. It now names the missing lease (`TestErrorNamesTheMissingMajorityOfTheCluster`).

@@ -285,6 +285,17 @@ func TestPartitionWithAQuorumServesInAMinorityOfTheCluster(t *testing.T) {
 	})
 }
 
+func TestErrorNamesTheMissingMajorityOfTheCluster(t *testing.T) {
+	recoverytest.Run(t, 7, func(c *recoveryCluster) {
+		c.StopNodes(c.SpareIDs...)
+		time.Sleep(30 * time.Second)
+		require.ErrorContains(c, c.PutRecordsWithin(20*time.Second), "fewer than half of the cluster")
+		c.StopNodes(c.VoterIDs...)
+		c.StartNodes(c.VoterIDs...)
+		require.ErrorContains(c, c.PutRecordsWithin(20*time.Second), "fewer than half of the cluster")
+	})
+}
+
 func TestRecoveryRenewsTheLeasesOfTwoSurvivorsOfSevenNodes(t *testing.T) {
 	recoverytest.Run(t, 7, func(c *recoveryCluster) {
 		systemIDs := c.FetchStatus().SystemPartition.Replicas
