@@ -10,5 +10,7 @@ The page of the recovered interval always reported the recovery. The empty page 
 **Rejected.** If the command waited for every directory, a scan that runs beside it would still miss the recovery. If the gateway waited for the controller, it would not know when the controller has every route.
 
 **Cost.** One descriptor for each such interval and each present node, as for abandoned intervals before. A recovery in which every quorum is present sends nothing more.
+The worst case is not measured. If two zones of 600 nodes with 50,000 partitions are lost, the coordinator sends 200 nodes 6 to 10 MB each, by estimate. That takes 10 to 16 s at 1 Gbit/s, of a step's 20 s, beside the renewals of the attempt.
+A bound on the bytes in flight, with a timeout for each node instead of the step, would remove that limit.
 
 **Tests.** `TestNodeWithoutRecordsOfAnIntervalListsItsRecoveryAtOnce`, and the Python test in its strict form.
