@@ -181,6 +181,7 @@ A decision that the code no longer follows is marked here and at the top of its 
 - [night-on-many-machines](decisions/night-on-many-machines.md): A whole night on hundreds of machines, under faults.
 - [where-the-time-goes](decisions/where-the-time-goes.md): A run on 450 servers.
 - [where-the-write-time-goes](decisions/where-the-write-time-goes.md): What each step of the write path gained.
+- [release-measurements](decisions/release-measurements.md): The commit and commands behind the manual's figures.
 - [last-percent](decisions/last-percent.md): A follower's read suspends the standby only briefly; four other changes were dropped.
 - [tuning-mechanisms](decisions/tuning-mechanisms.md): Which tuning mechanisms pay.
 - [cost-of-the-fixes](decisions/cost-of-the-fixes.md): What the correctness fixes cost in speed.
