@@ -16,3 +16,9 @@ Repairs wait for a deferred change as for one in progress. `TestLeaseMembershipG
 | Mark a node down when another identity reports from its address | It covers only nodes that keep their addresses |
 
 A failure of most members just after a change still stops the cluster, as it does at any other time.
+
+## What stays open
+
+A later seed of three nodes found a related outage. A temporary identity replaced its machine's node in the membership. That node returned on the right directory, but could re-enter only when the temporary identity was marked down, 3.4 s later.
+Another node lost its disk in that interval, when the cluster already looked healthy, so one of three members ran. No answer was wrong.
+`TestLeasesSurviveAFailureJustAfterAWrongDirectoryIsUndone` expects the outage. The second option above would probably shorten the interval; it was not tried.

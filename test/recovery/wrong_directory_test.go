@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
@@ -25,6 +27,28 @@ func TestUndoingTwoWrongDirectoriesRestoresEveryPartition(t *testing.T) {
 		c.RestartOnDisks(nodeIDs, rightDisks...)
 		c.RequireFullReplication()
 	})
+}
+
+// The timing of the controller spares about one cluster in 60, so the test tries several.
+func TestLeasesSurviveAFailureJustAfterAWrongDirectoryIsUndone(t *testing.T) {
+	var leaseErr error
+	for attempt := 0; attempt < 8 && leaseErr == nil; attempt++ {
+		synctest.Test(t, func(t *testing.T) {
+			c := recoverytest.StartOfSize[recoveryCluster](t, 3, 30)
+			time.Sleep(10 * time.Second)
+			rightDisks := c.RestartOnDisks([]uint64{2}, virtualcluster.NewDisk())
+			time.Sleep(2 * time.Second)
+			c.RestartOnDisks([]uint64{2}, rightDisks...)
+			time.Sleep(time.Second)
+			c.StopNodes(3)
+			for _, problem := range c.GetStatusAfter(time.Minute).Problems {
+				if problem.Kind == health.KindNoMajority {
+					leaseErr = fmt.Errorf("two of three nodes run, but have no lease: %v", problem)
+				}
+			}
+		})
+	}
+	knownissue.ExpectFailure(t, leaseErr)
 }
 
 func TestRepairFinishesAfterTwoDisksAreReplacedTogether(t *testing.T) {
