@@ -23,7 +23,7 @@ func TestLevelRisesOnEveryMemberAndOutlastsTheController(t *testing.T) {
 			assert.Equal(t, feature.Newest, restarted.GetFeatureLevel(), "node %d", member.Identity().NodeId)
 		}
 
-		const refusal = "supports feature level 1, and the cluster requires level 2"
+		const refusal = "supports feature level 1, and the cluster requires level 3"
 		outdated := members[2].Identity()
 		outdated.SupportedFeatureLevel, outdated.FeatureLevels = 1, &pb.FeatureLevels{Required: 1, Active: 1}
 		_, err := members[1].AdmitPeer(outdated, pb.Channel_CHANNEL_RAFT, nil)

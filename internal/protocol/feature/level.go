@@ -13,10 +13,12 @@ type Level uint32
 const (
 	// Level1 is the level of release 0.3.0, and the lowest at which this build runs. Stored data of level 0 opens at it.
 	Level1 Level = 1
-	// Level2 holds what the release after 0.3.0 adds.
+	// Level2 is the level of release 0.4.0.
 	Level2 Level = 2
+	// Level3 holds what release 0.5.0 adds.
+	Level3 Level = 3
 	// Newest is the highest level that this build supports.
-	Newest = Level2
+	Newest = Level3
 )
 
 // Require returns a FAILED_PRECONDITION error that names operation if l, the cluster's level, is below needed.
