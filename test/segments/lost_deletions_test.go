@@ -39,6 +39,9 @@ func TestDeletionsThatTheDestinationLostAreCountedOnce(t *testing.T) {
 				deleteSomeKeys()
 				destination.RestoreDisks(t)
 				assert.Contains(t, cluster.Run(t, 3, arguments...).Stderr, "versions went back")
+				// The restore may have erased a finish of the other segment.
+				assert.Contains(t, cluster.Run(t, 3, arguments...).Stderr, "repeat this command: 1/2")
+				cluster.Run(t, 0, "import", export, "--delete", "--segment", "1/2", "--job-id", "job")
 			} else {
 				destination.LoseWrites(t, deleteSomeKeys)
 			}

@@ -29,8 +29,13 @@ func (h *Host) registerJobMethods(server *wire.Server) {
 
 // UpdateJob is jobrecord.Store.Update.
 func (c *Controller) UpdateJob(ctx context.Context, update *pb.JobUpdate) (*pb.JobStatus, error) {
-	if err := feature.Level(c.table.GetFeatureLevels().GetActive()).Require(feature.Level2, "the record of a job"); err != nil {
+	level := feature.Level(c.table.GetFeatureLevels().GetActive())
+	if err := level.Require(feature.Level2, "the record of a job"); err != nil {
 		return nil, err
+	}
+	if level >= feature.Level3 && update.Identity.GetSegmentCount() > 1 && !update.VerifiesSegments {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "this cluster no longer coordinates the segments of telwick 0.4.0, "+
+			"which do not verify each other: run the job with the new executable, or without --segment")
 	}
 	return c.jobs.Update(ctx, update)
 }

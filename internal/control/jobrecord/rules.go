@@ -23,6 +23,8 @@ type environment struct {
 	timeMs, lossTimeMs int64
 	// nextGeneration exceeds every stored generation.
 	nextGeneration uint64
+	// loadGeneration is the last generation before this controller started, which it has done after any loss of system writes.
+	loadGeneration uint64
 }
 
 func newRefusal(format string, arguments ...any) error {
@@ -72,13 +74,21 @@ func applyUpdate(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb
 	if !isHolder && state.DeletionCount < segment.State.GetDeletionCount() { // The checkpoint may be new, or older than the record.
 		state.DeletionCount, state.UnacknowledgedKeyHashes = segment.State.DeletionCount, segment.State.UnacknowledgedKeyHashes
 	}
-	if err := checkDeletions(next, update, state, e); err != nil {
+	if err := cmp.Or(checkDeletions(next, update, state, e), checkHeadsSize(next, update)); err != nil {
 		return record, verdict, err
 	}
+	if update.Takeover.GetFollowsLoss() || (current != nil && current.LossTimeMs != e.lossTimeMs) {
+		segment.LossGeneration = max(e.loadGeneration, 1)
+	}
+	resetLostDeletions(next, update)
+	state.IsFinished = state.IsFinished && !mustDeferFinish(next, update)
 	segment.State, segment.Sequence, segment.LossTimeMs = state, update.Sequence, e.lossTimeMs
-	segment.FinishGeneration, segment.IsLockReleased = 0, false
+	segment.FinishGeneration, segment.IsLockReleased, segment.HeadsSize = 0, false, nil
 	if state.IsFinished {
-		segment.FinishGeneration, state.UnacknowledgedKeyHashes = e.nextGeneration, nil
+		segment.FinishGeneration, segment.LossGeneration, state.UnacknowledgedKeyHashes = e.nextGeneration, 0, nil
+	}
+	if state.IsFinished && update.VerifiesSegments {
+		segment.HeadsSize = new(uint64(len(update.PackedHeads)))
 	}
 	next.UpdateTimeMs = e.timeMs
 	return next, verdict, nil
@@ -116,7 +126,9 @@ func takeOver(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb.Jo
 			"The input includes the flags for reading text, and the state of a continuous backup, which --at selects. "+
 			"Correct the command, or choose a new --job-id", identity.Id)
 	}
-	record.Segments[update.SegmentIndex] = &pb.JobSegment{Generation: e.nextGeneration, ProcessId: update.ProcessId, State: previous.GetState()}
+	record.Segments[update.SegmentIndex] = &pb.JobSegment{
+		Generation: e.nextGeneration, ProcessId: update.ProcessId, State: previous.GetState(), LossGeneration: previous.GetLossGeneration(),
+	}
 	return record, nil
 }
 
@@ -157,13 +169,16 @@ func countHeldDeletions(state *pb.SegmentState) int64 {
 	return max(state.GetDeletionCount(), state.GetReservedDeletionCount())
 }
 
-func isFinished(record *pb.JobRecord) bool {
-	for _, segment := range record.Segments {
-		if !segment.State.GetIsFinished() {
-			return false
+func isFinished(record *pb.JobRecord) bool { return countUnfinishedSegments(record) == 0 }
+
+func countUnfinishedSegments(record *pb.JobRecord) uint32 {
+	count := record.GetIdentity().GetSegmentCount()
+	for _, segment := range record.GetSegments() {
+		if segment.State.GetIsFinished() {
+			count--
 		}
 	}
-	return len(record.Segments) == int(record.Identity.SegmentCount)
+	return count
 }
 
 // needsRelease reports whether segment is of a finished copy that may still lock its destination.

@@ -39,7 +39,8 @@ const (
 
 // IsKey reports whether key has the form of the key of a record.
 func IsKey(key string) bool {
-	return strings.HasPrefix(key, namedKeyPrefix) || strings.HasPrefix(key, derivedKeyPrefix) || strings.HasPrefix(key, obsoleteKeyPrefix)
+	return slices.ContainsFunc([]string{namedKeyPrefix, derivedKeyPrefix, headsKeyPrefix, obsoleteKeyPrefix},
+		func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // Config configures a Store.
@@ -59,10 +60,11 @@ type Store struct {
 	stoppedSignal chan struct{}
 
 	// Only the goroutine of runCommits uses the rest. A stored record is immutable.
-	records        map[string]*pb.JobRecord
-	changedKeys    map[string]bool
-	obsoleteKeys   []string
-	lastGeneration uint64
+	records                        map[string]*pb.JobRecord
+	headsChunks                    map[string][]byte
+	changedKeys                    map[string]bool
+	obsoleteKeys                   []string
+	lastGeneration, loadGeneration uint64
 }
 
 // request is a change of the records. committedSignal is closed once that is durable.
@@ -75,12 +77,15 @@ type request struct {
 func Load(systemRecords []page.Record, config Config) (*Store, error) {
 	s := &Store{
 		config: config, requests: make(chan request, maxBatchCount), releaseSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
-		records: map[string]*pb.JobRecord{}, changedKeys: map[string]bool{},
+		records: map[string]*pb.JobRecord{}, headsChunks: map[string][]byte{}, changedKeys: map[string]bool{},
 	}
+	headsChunks := map[string][]byte{}
 	for _, stored := range systemRecords {
 		switch key := string(stored.Key); {
 		case strings.HasPrefix(key, obsoleteKeyPrefix):
 			s.obsoleteKeys = append(s.obsoleteKeys, key)
+		case strings.HasPrefix(key, headsKeyPrefix):
+			headsChunks[key] = slices.Clone(stored.Value)
 		case IsKey(key):
 			record := &pb.JobRecord{}
 			if err := proto.Unmarshal(stored.Value, record); err != nil {
@@ -92,6 +97,8 @@ func Load(systemRecords []page.Record, config Config) (*Store, error) {
 			}
 		}
 	}
+	s.loadHeads(headsChunks)
+	s.loadGeneration = s.lastGeneration
 	return s, nil
 }
 
@@ -135,12 +142,14 @@ func (s *Store) runCommits(ctx context.Context) error {
 	}
 }
 
+// takeMutations lists heads before the records that refer to them, since a large write is not atomic.
 func (s *Store) takeMutations() (mutations []*pb.Mutation) {
 	for _, key := range slices.Sorted(maps.Keys(s.changedKeys)) {
-		mutation := &pb.Mutation{Key: []byte(key), Delete: s.records[key] == nil}
-		if !mutation.Delete {
-			mutation.Value = pb.Marshal(s.records[key])
+		mutation := &pb.Mutation{Key: []byte(key), Value: s.headsChunks[key]}
+		if record := s.records[key]; record != nil {
+			mutation.Value = pb.Marshal(record)
 		}
+		mutation.Delete = mutation.Value == nil
 		mutations = append(mutations, mutation)
 	}
 	clear(s.changedKeys)
@@ -166,7 +175,11 @@ func (s *Store) commit(ctx context.Context, change func()) error {
 
 // Update applies update. A refusal has the code INVALID_ARGUMENT, and changes nothing.
 func (s *Store) Update(ctx context.Context, update *pb.JobUpdate) (*pb.JobStatus, error) {
-	return s.evaluate(ctx, update, s.setRecord)
+	return s.evaluate(ctx, update, func(key string, record *pb.JobRecord) {
+		s.removeHeads(s.records[key].GetSegments()[update.SegmentIndex])
+		s.storeHeads(record.Segments[update.SegmentIndex], update.PackedHeads)
+		s.setRecord(key, record)
+	})
 }
 
 // Preview returns the verdict or the refusal that update would get, with the present record.
@@ -195,14 +208,21 @@ func (s *Store) evaluate(ctx context.Context, update *pb.JobUpdate, storeRecord 
 		now := time.Now()
 		s.removeExpiredRecords(now)
 		// The clock keeps generations increasing after the loss or the expiry of the newest record.
-		e := environment{timeMs: now.UnixMilli(), lossTimeMs: s.config.LossTimeMs, nextGeneration: max(s.lastGeneration+1, uint64(now.UnixMicro()))}
+		e := environment{
+			timeMs: now.UnixMilli(), lossTimeMs: s.config.LossTimeMs,
+			nextGeneration: max(s.lastGeneration+1, uint64(now.UnixMicro())), loadGeneration: s.loadGeneration,
+		}
 		next, verdict, err := applyUpdate(s.records[key], update, e)
 		if next != s.records[key] {
 			storeRecord(key, next)
 		}
 		record := s.records[key]
 		status, refusal = &pb.JobStatus{Verdict: verdict, LastGeneration: s.lastGeneration, HasDefaultDeletionLimit: record.GetDefaultDeletionLimit() != 0,
-			FirstGeneration: record.GetFirstGeneration(), Segment: record.GetSegments()[update.SegmentIndex]}, err
+			FirstGeneration: record.GetFirstGeneration(), Segment: record.GetSegments()[update.SegmentIndex],
+			UnfinishedSegmentCount: countUnfinishedSegments(record)}, err
+		if update.State.GetIsFinished() && status.Segment != nil && !status.Segment.State.GetIsFinished() {
+			s.describeOtherSegments(record, update.SegmentIndex, status)
+		}
 	})
 	if err != nil {
 		return nil, err
@@ -237,7 +257,7 @@ func (s *Store) countSegments() (count int) {
 
 func (s *Store) measureSize() (size int) {
 	for _, record := range s.records {
-		size += proto.Size(record)
+		size += proto.Size(record) + measureHeadsSize(record)
 	}
 	return size
 }
@@ -266,6 +286,9 @@ func (s *Store) removeExpiredRecords(now time.Time) {
 }
 
 func (s *Store) removeRecord(key string) {
+	for _, segment := range s.records[key].Segments {
+		s.removeHeads(segment)
+	}
 	delete(s.records, key)
 	s.changedKeys[key] = true
 }

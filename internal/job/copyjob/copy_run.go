@@ -229,7 +229,7 @@ func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
 	if err := r.checkResult(ctx, cutOver); err != nil {
 		return err
 	}
-	if err := r.record.Finish(ctx); err != nil {
+	if err := r.record.Finish(ctx, r.destinationMonitor, nil); err != nil {
 		return err
 	}
 	if err := r.record.WaitForRelease(ctx); err != nil {

@@ -24,6 +24,8 @@ type storedCheckpoint struct {
 	// RecordCount is the number of leading records of a text file that are imported.
 	RecordCount int64        `json:"record_count,omitempty"`
 	Import      *importState `json:"import,omitempty"`
+	// HasSeenRestore tells the next process of a restore that Watermarks leaves out.
+	HasSeenRestore bool `json:"has_seen_restore,omitempty"`
 }
 
 // importCheckpoint is the checkpoint of one input, one cluster and one selection.
@@ -73,6 +75,9 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input i
 	stored, err := readStoredCheckpoint(&c.file, &c.Checkpoint, scan, options)
 	if err != nil {
 		return nil, err
+	}
+	if stored.HasSeenRestore {
+		c.record.ReportRestore()
 	}
 	identity, err := inspectJob(ctx, input, stored, options)
 	switch {
@@ -157,7 +162,7 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budge
 	}
 	workErr, saveErr := job.RunWithCheckpoints(ctx, work, save)
 	if workErr == nil && saveErr == nil {
-		workErr = c.record.Finish(ctx)
+		workErr = c.record.Finish(ctx, c.destination, nil)
 	}
 	if errors.Is(workErr, writejob.ErrForgotten) { // Only a save that knows of a restore lets the next run repair it.
 		workErr = cmp.Or(c.destination.Check(ctx), workErr)
@@ -179,6 +184,7 @@ func (c *importCheckpoint) save(ctx context.Context) error {
 	defer c.saveLock.Unlock()
 	c.updateProgress()
 	c.Watermarks = c.destination.Summarize()
+	c.HasSeenRestore = c.destination.HasSeenRestore()
 	return c.file.Save(ctx, &c.storedCheckpoint, c.record)
 }
 

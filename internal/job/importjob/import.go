@@ -51,7 +51,7 @@ type ImportOptions struct {
 func (o *ImportOptions) startProcess(ctx context.Context, cluster *kvclient.Client) (err error) {
 	if o.record == nil {
 		o.record, err = writejob.NewRecord(ctx, cluster, writejob.RecordOptions{
-			JobID: o.JobID, Segment: o.Segment, MaxCheckpointAge: o.MaxCheckpointAge, IsDryRun: o.DryRun,
+			JobID: o.JobID, Segment: o.Segment, MaxCheckpointAge: o.MaxCheckpointAge, IsDryRun: o.DryRun, Notices: o.Progress,
 		})
 	}
 	return err

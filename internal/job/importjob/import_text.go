@@ -94,7 +94,7 @@ func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reade
 		err = cmp.Or(monitor.Check(ctx), err)
 	}
 	if err == nil && !options.DryRun {
-		err = options.record.Finish(ctx)
+		err = options.record.Finish(ctx, monitor, nil)
 	}
 	writers.reconciler.Forecast.Report()
 	return writers.getResult(), err

@@ -7,8 +7,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -52,6 +54,8 @@ type RecordOptions struct {
 	Segment          segment.Segment
 	MaxCheckpointAge time.Duration
 	IsDryRun         bool
+	// Notices may be nil.
+	Notices io.Writer
 }
 
 // Record is one process's access to the record of its job. The order of its calls is Identify, Inspect,
@@ -70,6 +74,8 @@ type Record struct {
 	// last is the last update that was sent, with the last state that was accepted.
 	last     *pb.JobUpdate
 	takeover *pb.JobTakeover
+	// hasSeenLoss is true from a sign that the record may have lost updates until a takeover has reported it.
+	hasSeenLoss atomic.Bool
 }
 
 // NewRecord must precede the long checks of a process. If another one takes the job over or finishes it meanwhile, this one is superseded.
@@ -84,6 +90,10 @@ func NewRecord(ctx context.Context, cluster *kvclient.Client, options RecordOpti
 		SegmentIndex: uint32(options.Segment.Index), ProcessId: rand.Uint64(), MaxCheckpointAgeMs: options.MaxCheckpointAge.Milliseconds(),
 	}}
 	r.levelErr = cluster.GetFeatureLevel().Require(feature.Level2, "an import or a copy of this release")
+	if options.Segment.GetProcessCount() > 1 {
+		r.last.VerifiesSegments = true
+		r.levelErr = cluster.GetFeatureLevel().Require(feature.Level3, "an import or a copy with --segment")
+	}
 	if options.IsDryRun {
 		r.last.KnownGeneration = math.MaxUint64
 		return r, nil
@@ -116,9 +126,17 @@ func (r *Record) Identify(identity Identity, parameters string, takeover *pb.Job
 // Inspect reads the record, and returns the error that a takeover would get.
 func (r *Record) Inspect(ctx context.Context) (err error) {
 	r.status, err = r.preview(ctx, &pb.JobUpdate{Takeover: r.takeover})
+	if generation := r.takeover.GetCheckpointGeneration(); r.status != nil && generation != 0 &&
+		(r.status.Segment.GetGeneration() < generation || r.status.FirstGeneration > generation) {
+		r.ReportRestore()
+	}
 	r.hasRefused = r.hasRefused || (r.options.IsDryRun && IsRefusal(err))
 	return err
 }
+
+// ReportRestore must precede the takeover of a process that knows of a restore of the destination since an earlier takeover of
+// its segment. That restore may have erased the finish of another segment, so Finish then requires that each has run since.
+func (r *Record) ReportRestore() { r.hasSeenLoss.Store(true) }
 
 // preview sends the state, the takeover and the limit of change. A dry run of a job without an ID needs no system partition.
 func (r *Record) preview(ctx context.Context, change *pb.JobUpdate) (*pb.JobStatus, error) {
@@ -217,11 +235,13 @@ func (r *Record) RunCheck(ctx context.Context, check func() error) error {
 func (r *Record) TakeOver(ctx context.Context, state *pb.SegmentState, budget *DeletionBudget) (generation uint64, err error) {
 	status, err := r.update(ctx, func(update *pb.JobUpdate) {
 		update.State, update.Takeover = state, proto.CloneOf(r.takeover)
+		update.Takeover.FollowsLoss = r.hasSeenLoss.Load()
 		budget.fillTakeover(update)
 	})
 	if err != nil {
 		return 0, err
 	}
+	r.hasSeenLoss.Store(false)
 	return status.Segment.Generation, budget.adoptTakeover(ctx, status.Segment.State)
 }
 
@@ -257,11 +277,6 @@ func (r *Record) Confirm(ctx context.Context) error {
 func (r *Record) NewGrant() *kvclient.Grant {
 	scope := xxh3.HashString(fmt.Sprint(r.last.Identity.IsNamed, r.last.SegmentIndex, "/", r.last.Identity.Id))
 	return r.cluster.NewGrant(scope, r.last.ProcessId, r.Confirm)
-}
-
-// Finish records that the segment is complete. It returns ErrForgotten if the destination has lost the previous update.
-func (r *Record) Finish(ctx context.Context) error {
-	return r.Update(ctx, func(state *pb.SegmentState) { state.IsFinished = true })
 }
 
 // WaitForRelease returns once the controller has released the lock of the finished segment.

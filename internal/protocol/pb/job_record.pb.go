@@ -241,6 +241,10 @@ type JobSegment struct {
 	FinishGeneration uint64 `protobuf:"varint,6,opt,name=finish_generation,json=finishGeneration,proto3" json:"finish_generation,omitempty"`
 	// No partition holds state.lock_generation any more.
 	IsLockReleased bool `protobuf:"varint,7,opt,name=is_lock_released,json=isLockReleased,proto3" json:"is_lock_released,omitempty"`
+	// The size of the JobUpdate.packed_heads that finished the segment. They are stored beside the record. Release 0.4.0 stores none.
+	HeadsSize *uint64 `protobuf:"varint,8,opt,name=heads_size,json=headsSize,proto3,oneof" json:"heads_size,omitempty"`
+	// It is 0 unless a process of the segment has seen that the record may have lost updates. A takeover with a higher generation follows that loss.
+	LossGeneration uint64 `protobuf:"varint,9,opt,name=loss_generation,json=lossGeneration,proto3" json:"loss_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -322,6 +326,20 @@ func (x *JobSegment) GetIsLockReleased() bool {
 		return x.IsLockReleased
 	}
 	return false
+}
+
+func (x *JobSegment) GetHeadsSize() uint64 {
+	if x != nil && x.HeadsSize != nil {
+		return *x.HeadsSize
+	}
+	return 0
+}
+
+func (x *JobSegment) GetLossGeneration() uint64 {
+	if x != nil {
+		return x.LossGeneration
+	}
+	return 0
 }
 
 // SegmentState is the part of a JobSegment that its holder sets.
@@ -442,8 +460,17 @@ type JobUpdate struct {
 	// The process's own generation, or before it has one, JobStatus.last_generation at its start.
 	// A segment that another process has taken over or finished since refuses the update.
 	KnownGeneration uint64 `protobuf:"varint,9,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The process follows the protocol of the next three fields, which release 0.4.0 lacks.
+	VerifiesSegments bool `protobuf:"varint,10,opt,name=verifies_segments,json=verifiesSegments,proto3" json:"verifies_segments,omitempty"`
+	// With state.is_finished: the heads that follow every write of the segment, from watermark.PackHeads.
+	PackedHeads []byte `protobuf:"bytes,11,opt,name=packed_heads,json=packedHeads,proto3" json:"packed_heads,omitempty"`
+	// The JobStatus.last_generation of the heads that the process has verified. The finish that completes a job
+	// is stored without state.is_finished unless this covers the finish of every other segment.
+	VerifiedGeneration uint64 `protobuf:"varint,12,opt,name=verified_generation,json=verifiedGeneration,proto3" json:"verified_generation,omitempty"`
+	// The segments that have failed that verification. Their counts of deletions start from zero.
+	LostSegmentIndexes []uint32 `protobuf:"varint,13,rep,packed,name=lost_segment_indexes,json=lostSegmentIndexes,proto3" json:"lost_segment_indexes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobUpdate) Reset() {
@@ -539,6 +566,34 @@ func (x *JobUpdate) GetKnownGeneration() uint64 {
 	return 0
 }
 
+func (x *JobUpdate) GetVerifiesSegments() bool {
+	if x != nil {
+		return x.VerifiesSegments
+	}
+	return false
+}
+
+func (x *JobUpdate) GetPackedHeads() []byte {
+	if x != nil {
+		return x.PackedHeads
+	}
+	return nil
+}
+
+func (x *JobUpdate) GetVerifiedGeneration() uint64 {
+	if x != nil {
+		return x.VerifiedGeneration
+	}
+	return 0
+}
+
+func (x *JobUpdate) GetLostSegmentIndexes() []uint32 {
+	if x != nil {
+		return x.LostSegmentIndexes
+	}
+	return nil
+}
+
 // JobTakeover takes the next generation of a segment, and admits the job if it has no record.
 type JobTakeover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,8 +603,10 @@ type JobTakeover struct {
 	RepeatsFinish bool `protobuf:"varint,2,opt,name=repeats_finish,json=repeatsFinish,proto3" json:"repeats_finish,omitempty"`
 	// It is 0 unless the process has counted the keys of the whole destination.
 	DefaultDeletionLimit int64 `protobuf:"varint,3,opt,name=default_deletion_limit,json=defaultDeletionLimit,proto3" json:"default_deletion_limit,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The destination has been restored, or has lost the record, since an earlier takeover of the segment.
+	FollowsLoss   bool `protobuf:"varint,4,opt,name=follows_loss,json=followsLoss,proto3" json:"follows_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobTakeover) Reset() {
@@ -603,6 +660,13 @@ func (x *JobTakeover) GetDefaultDeletionLimit() int64 {
 	return 0
 }
 
+func (x *JobTakeover) GetFollowsLoss() bool {
+	if x != nil {
+		return x.FollowsLoss
+	}
+	return false
+}
+
 // JobStatus describes the record after an update, or as it stands for a preview.
 type JobStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -613,9 +677,15 @@ type JobStatus struct {
 	// Absent if the segment has not started.
 	Segment *JobSegment `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
 	// A record lacks the default limit if a process that had counted no keys has created it again after a loss.
-	HasDefaultDeletionLimit bool `protobuf:"varint,5,opt,name=has_default_deletion_limit,json=hasDefaultDeletionLimit,proto3" json:"has_default_deletion_limit,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	HasDefaultDeletionLimit bool   `protobuf:"varint,5,opt,name=has_default_deletion_limit,json=hasDefaultDeletionLimit,proto3" json:"has_default_deletion_limit,omitempty"`
+	UnfinishedSegmentCount  uint32 `protobuf:"varint,6,opt,name=unfinished_segment_count,json=unfinishedSegmentCount,proto3" json:"unfinished_segment_count,omitempty"`
+	// The rest answers a finish that was stored without state.is_finished.
+	// The other segments whose finish the record may have lost, or whose heads it lacks.
+	UnverifiableSegmentIndexes []uint32 `protobuf:"varint,7,rep,packed,name=unverifiable_segment_indexes,json=unverifiableSegmentIndexes,proto3" json:"unverifiable_segment_indexes,omitempty"`
+	// The JobUpdate.packed_heads of the other segments, if all of them have finished.
+	SegmentHeads  map[uint32][]byte `protobuf:"bytes,8,rep,name=segment_heads,json=segmentHeads,proto3" json:"segment_heads,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
@@ -683,6 +753,27 @@ func (x *JobStatus) GetHasDefaultDeletionLimit() bool {
 	return false
 }
 
+func (x *JobStatus) GetUnfinishedSegmentCount() uint32 {
+	if x != nil {
+		return x.UnfinishedSegmentCount
+	}
+	return 0
+}
+
+func (x *JobStatus) GetUnverifiableSegmentIndexes() []uint32 {
+	if x != nil {
+		return x.UnverifiableSegmentIndexes
+	}
+	return nil
+}
+
+func (x *JobStatus) GetSegmentHeads() map[uint32][]byte {
+	if x != nil {
+		return x.SegmentHeads
+	}
+	return nil
+}
+
 var File_internal_protocol_pb_job_record_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
@@ -701,7 +792,7 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"\bsegments\x18\x05 \x03(\v2).telwick.internal.JobRecord.SegmentsEntryR\bsegments\x1aY\n" +
 	"\rSegmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.telwick.internal.JobSegmentR\x05value:\x028\x01\"\x96\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.telwick.internal.JobSegmentR\x05value:\x028\x01\"\xf2\x02\n" +
 	"\n" +
 	"JobSegment\x12\x1e\n" +
 	"\n" +
@@ -714,7 +805,11 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"lossTimeMs\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.telwick.internal.SegmentStateR\x05state\x12+\n" +
 	"\x11finish_generation\x18\x06 \x01(\x04R\x10finishGeneration\x12(\n" +
-	"\x10is_lock_released\x18\a \x01(\bR\x0eisLockReleased\"\xb8\x02\n" +
+	"\x10is_lock_released\x18\a \x01(\bR\x0eisLockReleased\x12\"\n" +
+	"\n" +
+	"heads_size\x18\b \x01(\x04H\x00R\theadsSize\x88\x01\x01\x12'\n" +
+	"\x0floss_generation\x18\t \x01(\x04R\x0elossGenerationB\r\n" +
+	"\v_heads_size\"\xb8\x02\n" +
 	"\fSegmentState\x12%\n" +
 	"\x0edeletion_count\x18\x01 \x01(\x03R\rdeletionCount\x126\n" +
 	"\x17reserved_deletion_count\x18\x02 \x01(\x03R\x15reservedDeletionCount\x12\x1f\n" +
@@ -723,7 +818,7 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"\acopy_id\x18\x04 \x01(\x06R\x06copyId\x12'\n" +
 	"\x0flock_generation\x18\x05 \x01(\x04R\x0elockGeneration\x12*\n" +
 	"\x11has_verified_lock\x18\x06 \x01(\bR\x0fhasVerifiedLock\x12:\n" +
-	"\x19unacknowledged_key_hashes\x18V \x03(\x06R\x17unacknowledgedKeyHashes\"\xb4\x03\n" +
+	"\x19unacknowledged_key_hashes\x18V \x03(\x06R\x17unacknowledgedKeyHashes\"\xe7\x04\n" +
 	"\tJobUpdate\x129\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1d.telwick.internal.JobIdentityR\bidentity\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\rR\fsegmentIndex\x12\x1d\n" +
@@ -734,18 +829,30 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x1e.telwick.internal.SegmentStateR\x05state\x12*\n" +
 	"\x0edeletion_limit\x18\a \x01(\x03H\x00R\rdeletionLimit\x88\x01\x01\x121\n" +
 	"\x15max_checkpoint_age_ms\x18\b \x01(\x03R\x12maxCheckpointAgeMs\x12)\n" +
-	"\x10known_generation\x18\t \x01(\x04R\x0fknownGenerationB\x11\n" +
-	"\x0f_deletion_limit\"\x9f\x01\n" +
+	"\x10known_generation\x18\t \x01(\x04R\x0fknownGeneration\x12+\n" +
+	"\x11verifies_segments\x18\n" +
+	" \x01(\bR\x10verifiesSegments\x12!\n" +
+	"\fpacked_heads\x18\v \x01(\fR\vpackedHeads\x12/\n" +
+	"\x13verified_generation\x18\f \x01(\x04R\x12verifiedGeneration\x120\n" +
+	"\x14lost_segment_indexes\x18\r \x03(\rR\x12lostSegmentIndexesB\x11\n" +
+	"\x0f_deletion_limit\"\xc2\x01\n" +
 	"\vJobTakeover\x123\n" +
 	"\x15checkpoint_generation\x18\x01 \x01(\x04R\x14checkpointGeneration\x12%\n" +
 	"\x0erepeats_finish\x18\x02 \x01(\bR\rrepeatsFinish\x124\n" +
-	"\x16default_deletion_limit\x18\x03 \x01(\x03R\x14defaultDeletionLimit\"\x8c\x02\n" +
+	"\x16default_deletion_limit\x18\x03 \x01(\x03R\x14defaultDeletionLimit\x12!\n" +
+	"\ffollows_loss\x18\x04 \x01(\bR\vfollowsLoss\"\x9d\x04\n" +
 	"\tJobStatus\x126\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1c.telwick.internal.JobVerdictR\averdict\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x126\n" +
 	"\asegment\x18\x04 \x01(\v2\x1c.telwick.internal.JobSegmentR\asegment\x12;\n" +
-	"\x1ahas_default_deletion_limit\x18\x05 \x01(\bR\x17hasDefaultDeletionLimit*]\n" +
+	"\x1ahas_default_deletion_limit\x18\x05 \x01(\bR\x17hasDefaultDeletionLimit\x128\n" +
+	"\x18unfinished_segment_count\x18\x06 \x01(\rR\x16unfinishedSegmentCount\x12@\n" +
+	"\x1cunverifiable_segment_indexes\x18\a \x03(\rR\x1aunverifiableSegmentIndexes\x12R\n" +
+	"\rsegment_heads\x18\b \x03(\v2-.telwick.internal.JobStatus.SegmentHeadsEntryR\fsegmentHeads\x1a?\n" +
+	"\x11SegmentHeadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01*]\n" +
 	"\n" +
 	"JobVerdict\x12\x18\n" +
 	"\x14JOB_VERDICT_ACCEPTED\x10\x00\x12\x1a\n" +
@@ -765,7 +872,7 @@ func file_internal_protocol_pb_job_record_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_job_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_job_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_protocol_pb_job_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_protocol_pb_job_record_proto_goTypes = []any{
 	(JobVerdict)(0),      // 0: telwick.internal.JobVerdict
 	(*JobIdentity)(nil),  // 1: telwick.internal.JobIdentity
@@ -776,22 +883,24 @@ var file_internal_protocol_pb_job_record_proto_goTypes = []any{
 	(*JobTakeover)(nil),  // 6: telwick.internal.JobTakeover
 	(*JobStatus)(nil),    // 7: telwick.internal.JobStatus
 	nil,                  // 8: telwick.internal.JobRecord.SegmentsEntry
+	nil,                  // 9: telwick.internal.JobStatus.SegmentHeadsEntry
 }
 var file_internal_protocol_pb_job_record_proto_depIdxs = []int32{
-	1, // 0: telwick.internal.JobRecord.identity:type_name -> telwick.internal.JobIdentity
-	8, // 1: telwick.internal.JobRecord.segments:type_name -> telwick.internal.JobRecord.SegmentsEntry
-	4, // 2: telwick.internal.JobSegment.state:type_name -> telwick.internal.SegmentState
-	1, // 3: telwick.internal.JobUpdate.identity:type_name -> telwick.internal.JobIdentity
-	6, // 4: telwick.internal.JobUpdate.takeover:type_name -> telwick.internal.JobTakeover
-	4, // 5: telwick.internal.JobUpdate.state:type_name -> telwick.internal.SegmentState
-	0, // 6: telwick.internal.JobStatus.verdict:type_name -> telwick.internal.JobVerdict
-	3, // 7: telwick.internal.JobStatus.segment:type_name -> telwick.internal.JobSegment
-	3, // 8: telwick.internal.JobRecord.SegmentsEntry.value:type_name -> telwick.internal.JobSegment
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: telwick.internal.JobRecord.identity:type_name -> telwick.internal.JobIdentity
+	8,  // 1: telwick.internal.JobRecord.segments:type_name -> telwick.internal.JobRecord.SegmentsEntry
+	4,  // 2: telwick.internal.JobSegment.state:type_name -> telwick.internal.SegmentState
+	1,  // 3: telwick.internal.JobUpdate.identity:type_name -> telwick.internal.JobIdentity
+	6,  // 4: telwick.internal.JobUpdate.takeover:type_name -> telwick.internal.JobTakeover
+	4,  // 5: telwick.internal.JobUpdate.state:type_name -> telwick.internal.SegmentState
+	0,  // 6: telwick.internal.JobStatus.verdict:type_name -> telwick.internal.JobVerdict
+	3,  // 7: telwick.internal.JobStatus.segment:type_name -> telwick.internal.JobSegment
+	9,  // 8: telwick.internal.JobStatus.segment_heads:type_name -> telwick.internal.JobStatus.SegmentHeadsEntry
+	3,  // 9: telwick.internal.JobRecord.SegmentsEntry.value:type_name -> telwick.internal.JobSegment
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_job_record_proto_init() }
@@ -799,6 +908,7 @@ func file_internal_protocol_pb_job_record_proto_init() {
 	if File_internal_protocol_pb_job_record_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_job_record_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_protocol_pb_job_record_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -806,7 +916,7 @@ func file_internal_protocol_pb_job_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_job_record_proto_rawDesc), len(file_internal_protocol_pb_job_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
