@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/quarantine"
 	"github.com/telwick/telwick/internal/storage"
@@ -61,11 +62,32 @@ func (d *dataDirectory) checkLayoutVersion() error {
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		digits, hasPrefix := strings.CutPrefix(name, "v")
-		if version, err := strconv.Atoi(digits); hasPrefix && err == nil && version > layoutVersion {
-			return fmt.Errorf("data directory %s has format version %d, which is newer than version %d; upgrade telwick", d.path, version, layoutVersion)
+		if version, err := strconv.Atoi(digits); hasPrefix && err == nil && version > int(feature.Newest) {
+			return fmt.Errorf("data directory %s has format version %d, which is newer than version %d; upgrade telwick", d.path, version, feature.Newest)
 		}
 	}
 	return err
+}
+
+// listLevelMarkers returns the names of the empty directories that show each feature level up to level. Every release
+// refuses such a name above its own version, also in `salvage`, which must not depend on the content of any one file.
+func listLevelMarkers(level feature.Level) (names []string) {
+	for marked := feature.Level3; marked <= level; marked++ {
+		names = append(names, fmt.Sprint("v", marked))
+	}
+	return names
+}
+
+// markLevel also marks the state directory, which `salvage` opens by itself once it is quarantined.
+func (d *dataDirectory) markLevel(level feature.Level) error {
+	for _, name := range listLevelMarkers(level) {
+		for _, path := range []string{d.getStatePath(name), d.fs.PathJoin(d.path, name)} {
+			if err := durable.EnsureDurableDirectory(d.fs, path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // getStatePath returns the path of the state directory, or of one of its subdirectories.

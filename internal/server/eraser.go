@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/telwick/telwick/internal/control/controller"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/replication/node"
 	"github.com/telwick/telwick/internal/server/quarantine"
 	"github.com/telwick/telwick/internal/storage"
@@ -15,6 +16,7 @@ func (i *instance) newEraser(running *node.Node, logger *slog.Logger) *quarantin
 	return &quarantine.Eraser{
 		Layout: quarantine.Layout{
 			FS: directory.fs, DataDirectory: directory.path, StoreName: storeDirectory, LogName: logDirectory, MemberName: memberDirectory,
+			MarkerNames:      listLevelMarkers(feature.Newest),
 			ReplicaDirectory: directory.fs.PathJoin(directory.getStatePath(storeDirectory), storage.QuarantineDirectory),
 		},
 		Cluster: quarantine.RemoteCluster{Client: i.client, Pool: i.pool, FindRoutes: i.member.FindRoutes, FindAddress: i.member.FindAddress},

@@ -129,7 +129,7 @@ func (s *server) runInstances(ctx context.Context) error {
 		}
 		switch {
 		case errors.Is(err, errCloseTimeout), errors.Is(err, membership.ErrDuplicateIdentity), errors.Is(err, identity.ErrOutdatedBinary),
-			errors.Is(err, membership.ErrLevel0Peer), errors.Is(err, ErrInvalidConfig):
+			errors.Is(err, membership.ErrPeerLevelTooLow), errors.Is(err, ErrInvalidConfig):
 			return err
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")

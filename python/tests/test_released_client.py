@@ -1,4 +1,4 @@
-"""The client of the last release, and its checkpoints, against nodes of this build."""
+"""The clients of the served releases, and their checkpoints, against nodes of this build."""
 
 import json
 import pickle
@@ -36,13 +36,13 @@ except telwick.RecoveredError as error:
 """
 
 
-@pytest.fixture(scope="session")
-def release(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    """Return a directory with the source of the last release, and its executable."""
-    [commit] = re.findall(r'Last = Release\{"[^"]*", "(\w+)"', (REPOSITORY / "test/release/release.go").read_text())
+@pytest.fixture(scope="session", params=["Third", "Last"])
+def release(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Return a directory with the source of a release, and its executable."""
+    [commit] = re.findall(request.param + r' = Release\{"[^"]*", "(\w+)"', (REPOSITORY / "test/release/release.go").read_text())
     directory = tmp_path_factory.mktemp("release")
     if subprocess.run(["git", "-C", REPOSITORY, "archive", "--output", directory / "source.tar", commit], check=False).returncode:
-        pytest.skip("the history lacks the last release")
+        pytest.skip("the history lacks the release")
     run_command("tar", "-xf", directory / "source.tar", "-C", directory)
     subprocess.run(["go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "./cmd/telwick"], check=True)
     return directory
@@ -55,12 +55,12 @@ def wait_for_level(binary: Path, cluster: Cluster, level: int) -> None:
         time.sleep(0.1)
 
 
-@pytest.mark.parametrize("level", [1, 2])
+@pytest.mark.parametrize("level", [2, 3])
 def test_released_client_and_its_checkpoints_notice_a_restore(binary: Path, release: Path, tmp_path: Path, level: int) -> None:
     def hold_level(cluster: Cluster) -> None:
-        if level == 1:
+        if level == 2:
             run_command(
-                release / "telwick", "cluster", "set", "max-feature-level", "1", f"--endpoints={cluster.peer_addresses[0]}"
+                release / "telwick", "cluster", "set", "max-feature-level", "2", f"--endpoints={cluster.peer_addresses[0]}"
             )
 
     with start_restorable_cluster(binary, tmp_path, release / "telwick", hold_level) as restorable:

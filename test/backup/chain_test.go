@@ -23,9 +23,9 @@ func TestCommandsAgreeOnTheFilesThatAChainNeeds(t *testing.T) {
 	root := f.bucket.NewURL()
 	getURL := func(name string) string { return strings.Replace(root, "?", "/"+name+"?", 1) }
 	full, base, increment := getURL("sunday"), getURL("monday"), getURL("tuesday")
-	f.runLastRelease(t, "export", "--output", full, "--segment", "0/2", "--no-wait")
+	f.runThirdRelease(t, "export", "--output", full, "--segment", "0/2", "--no-wait")
 	f.overwriteRecords(t, "caught up")
-	f.runLastRelease(t, "export", "--output", full, "--segment", "1/2")
+	f.runThirdRelease(t, "export", "--output", full, "--segment", "1/2")
 	f.startExportWithUpdate(t, "second", func() {}, "export", "--output", base, "--base", full).waitForExit(t, 0)
 	f.startExportWithUpdate(t, "third", func() {}, "export", "--output", increment, "--base", base).waitForExit(t, 0)
 	export, err := archive.OpenComplete(t.Context(), increment, testcluster.Timeout)

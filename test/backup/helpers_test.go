@@ -57,10 +57,10 @@ func (f *fixture) startCommand(t *testing.T, arguments ...string) *runningComman
 	return f.startExecutable(t, testcluster.GetBinary(t), arguments)
 }
 
-// runLastRelease requires that a command of the last release succeeds. Its exports end with a catch-up.
-func (f *fixture) runLastRelease(t *testing.T, arguments ...string) {
+// runThirdRelease requires that a command of release 0.3.0 succeeds. Its exports end with a catch-up.
+func (f *fixture) runThirdRelease(t *testing.T, arguments ...string) {
 	t.Helper()
-	f.startExecutable(t, release.Last.GetBinary(t), arguments).waitForExit(t, 0)
+	f.startExecutable(t, release.Third.GetBinary(t), arguments).waitForExit(t, 0)
 }
 
 func (f *fixture) startExecutable(t *testing.T, path string, arguments []string) *runningCommand {

@@ -79,7 +79,7 @@ func (f *fixture) exportAroundWrites(t *testing.T, isLastRelease bool, write fun
 			f.deleteCuts(t)
 		}
 		if arguments := append([]string{"export", "--no-wait", "--segment", segment}, flags...); isLastRelease {
-			f.runLastRelease(t, arguments...)
+			f.runThirdRelease(t, arguments...)
 		} else {
 			f.runCommand(t, 0, arguments...)
 		}
@@ -104,10 +104,10 @@ func TestUpdateOfJSONLinesDeletesEveryEarlierFileBeforeTheManifest(t *testing.T)
 	f := startFixture(t)
 	location := f.bucket.NewURL()
 	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
-	f.runLastRelease(t, append(arguments, "0/2")...)
+	f.runThirdRelease(t, append(arguments, "0/2")...)
 	f.putNewRecords(t, "new")
 	f.denyWrites("/manifest-copy-")
-	f.startExecutable(t, release.Last.GetBinary(t), append(arguments, "1/2")).waitForExit(t, 3)
+	f.startExecutable(t, release.Third.GetBinary(t), append(arguments, "1/2")).waitForExit(t, 3)
 	require.NotEmpty(t, listFiles(t, location, "catchup-"))
 	manifest := f.blockRequests(t, http.MethodPut, "/manifest.json")
 	command := f.startCommand(t, append(arguments, "0/2")...)

@@ -79,12 +79,12 @@ func TestHoldCommands(t *testing.T) {
 	c.Run(t, 0, "delete", "invoice")
 }
 
-func TestLastReleaseIsRefusedWithoutRetries(t *testing.T) {
+func TestThirdReleaseIsRefusedWithoutRetries(t *testing.T) {
 	t.Parallel()
 	c, export := startCluster(t, newRecords()), t.TempDir()
 	c.Run(t, 0, "export", "--output", export)
 	c.addSampleHolds(t)
-	output, err := exec.CommandContext(t.Context(), release.Last.BuildProgram(t, "testdata/released_writer.go"), c.GetEndpoints(), "{u}/photo/1").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), release.Third.BuildProgram(t, "testdata/released_writer.go"), c.GetEndpoints(), "{u}/photo/1").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, strings.Repeat("true\n", 4), string(output))
 
@@ -92,7 +92,7 @@ func TestLastReleaseIsRefusedWithoutRetries(t *testing.T) {
 	c.Run(t, 0, "export", "--output", withHolds)
 	runReleased := func(expectedCode int, arguments ...string) string {
 		command := c.NewCommand(t.Context(), arguments...)
-		command.Path = release.Last.GetBinary(t)
+		command.Path = release.Third.GetBinary(t)
 		return jobtest.StartCommand(t, command).WaitForExit(t, expectedCode).Stderr
 	}
 	require.Contains(t, runReleased(3, "import", export, "--overwrite"), "legal hold")

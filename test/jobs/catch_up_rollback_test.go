@@ -36,7 +36,7 @@ func TestRestoreThatLosesOnlyWritesOfAnEarlierReleasesCatchUpFailsTheExport(t *t
 			location := bucket.NewURL()
 			arguments := []string{"export", "--output", location, "--timeout", jobtest.Timeout.String()}
 			if test.isSegmented {
-				cluster.RunLastRelease(t, slices.Concat(arguments, []string{"--segment", "0/2", "--no-wait"})...)
+				cluster.RunThirdRelease(t, slices.Concat(arguments, []string{"--segment", "0/2", "--no-wait"})...)
 				arguments = append(arguments, "--segment", "1/2")
 			}
 			var isCatchUpBlocked atomic.Bool
@@ -55,7 +55,7 @@ func TestRestoreThatLosesOnlyWritesOfAnEarlierReleasesCatchUpFailsTheExport(t *t
 				}
 			})
 			command := cluster.NewCommand(t.Context(), arguments...)
-			command.Path = release.Last.GetBinary(t)
+			command.Path = release.Third.GetBinary(t)
 			lastRelease := jobtest.StartCommand(t, command)
 			testcluster.WaitUntil(t, "the catch-up starts", isCatchUpBlocked.Load)
 			cluster.SnapshotDisks(t)

@@ -191,10 +191,10 @@ func (r RecordMap) SelectInterval(interval position.Interval) RecordMap {
 // UpdateFiles matches the data files of an export's first update.
 const UpdateFiles = "data-1????01*"
 
-// RunLastRelease requires that a command of the last release succeeds. Its exports end with a catch-up.
-func (c *TestCluster) RunLastRelease(t *testing.T, arguments ...string) {
+// RunThirdRelease requires that a command of release 0.3.0 succeeds. Its exports end with a catch-up.
+func (c *TestCluster) RunThirdRelease(t *testing.T, arguments ...string) {
 	command := c.NewCommand(t.Context(), arguments...)
-	command.Path = release.Last.GetBinary(t)
+	command.Path = release.Third.GetBinary(t)
 	StartCommand(t, command).WaitForExit(t, 0)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
@@ -41,6 +42,16 @@ func startClusterAtLevel1(t *testing.T) *recoveryCluster {
 	return c
 }
 
+// upgradeFromLevel1 stops every node first, because this build does not run beside level 1.
+func (c *recoveryCluster) upgradeFromLevel1() {
+	c.StopNodes(1, 2, 3)
+	for _, node := range c.Nodes {
+		node.Config.Hooks = nil
+	}
+	c.StartNodes(1, 2, 3)
+	c.WaitUntil("the feature level rises", func() bool { return c.FetchStatus().FeatureLevel == uint32(feature.Newest) })
+}
+
 // quarantineBesideADelete quarantines the state of node 3, deletes one of its records, and waits for purge-after to pass.
 func (c *recoveryCluster) quarantineBesideADelete(corrupt func(*testing.T, vfs.FS)) {
 	c.StopNodes(3)
@@ -51,16 +62,13 @@ func (c *recoveryCluster) quarantineBesideADelete(corrupt func(*testing.T, vfs.F
 	time.Sleep(2 * shortPurgeAfter)
 }
 
-// quarantineDataOfLevel1 is quarantineBesideADelete for records of feature level 1. With raisesLevel, the cluster is at level 2 by then.
+// quarantineDataOfLevel1 is quarantineBesideADelete for records of feature level 1. With raisesLevel, the cluster is at the newest level by then.
 func quarantineDataOfLevel1(t *testing.T, raisesLevel bool, corruption string) *recoveryCluster {
 	c := startClusterAtLevel1(t)
 	c.PutTraceableValues()
 	time.Sleep(2 * time.Second) // Every replica then has the values.
 	if raisesLevel {
-		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
-			c.RestartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Hooks = nil })
-		}
-		c.WaitUntil("the feature level rises", func() bool { return c.FetchStatus().FeatureLevel == 2 })
+		c.upgradeFromLevel1()
 	}
 	c.quarantineBesideADelete(virtualcluster.StateCorruptions[corruption])
 	return c
@@ -97,10 +105,7 @@ func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportADeletedRecordAsUnproven(
 		}
 		requireUnprovenRecord()
 
-		for _, node := range c.Nodes {
-			node.Config.Hooks = nil
-			c.Restart(node)
-		}
+		c.upgradeFromLevel1()
 		time.Sleep(5 * shortPurgeAfter)
 		require.Empty(t, virtualcluster.ListNames(t, c.Nodes[2].Disk, c.Nodes[2].ListQuarantined(t)[0], "store"), "the data is not erased")
 		c.Restart(c.Nodes[2])

@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
@@ -106,35 +105,31 @@ func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *test
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}))
 }
 
-// holdLevel keeps the cluster of runAcrossPartialRestore at feature level 1, by a node without a replica of the restored partition.
+func limitToLevel2(config *server.Config) {
+	config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 2 }}
+}
+
+// holdLevel keeps the cluster of runAcrossPartialRestore at feature level 2, by a node without a replica of the restored partition.
 func holdLevel(config *server.Config) {
 	if config.Listen == "n11:7400" {
-		limitToLevel1(config)
+		limitToLevel2(config)
 	}
 }
 
-func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel1(t *testing.T) {
+func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel2(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, holdLevel))
 	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}, holdLevel))
 }
 
-// Such a voter stands for one of release 0.3.0, which reports no uptime.
 func TestHistoryFailsAfterARestoreOfAnUnavailablePartitionWithAVoterOfTheLastRelease(t *testing.T) {
-	knownissue.ExpectFailure(t, findUnreportedRestore(runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, limitToLevel1)))
-}
-
-func findUnreportedRestore(isReported []bool) error {
-	if slices.Contains(isReported, false) {
-		return fmt.Errorf("the history, the checkpoint and the job report the restore: %v", isReported)
-	}
-	return nil
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, limitToLevel2))
 }
 
 func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}))
 }
 
-func TestVoterThatIsAddedAtFeatureLevel1AfterARestoreIsNoWitness(t *testing.T) {
+func TestVoterThatIsAddedAtFeatureLevel2AfterARestoreIsNoWitness(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}, holdLevel))
 	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}, holdLevel))
 }

@@ -27,8 +27,10 @@ type Release struct{ Version, Commit string }
 var (
 	First  = Release{"0.1.0", "598f80943cb66f2d48cea8ade1d16b0d6d77921c"}
 	Second = Release{"0.2.0", "195fd36b5f1790139635e0c581edae248c444098"}
-	// Last runs beside this build, and its clients are served.
-	Last = Release{"0.3.0", "eebdd1ab9b233888884532bdccade533e5f2fc8b"}
+	// Third is the earliest release whose clients are served.
+	Third = Release{"0.3.0", "eebdd1ab9b233888884532bdccade533e5f2fc8b"}
+	// Last runs beside this build.
+	Last = Release{"0.4.0", "9b9cc543d64620d4c7b25816053449a3e166c593"}
 )
 
 // These are read before a TestMain can redirect HOME, which would hide the built releases and the caches of Go.

@@ -53,7 +53,7 @@ func startLoadedCluster(t *testing.T, nodeCount int, zones ...string) *loadedClu
 		scanner.Wait()
 	}
 	t.Cleanup(c.stopScans)
-	testcluster.WaitUntil(t, "the feature level is 2", func() bool { return strings.Contains(c.runCommand("cluster", "status"), "Feature level: 2") })
+	testcluster.WaitUntil(t, "the feature level is 3", func() bool { return strings.Contains(c.runCommand("cluster", "status"), "Feature level: 3") })
 	return c
 }
 

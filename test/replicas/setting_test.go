@@ -31,7 +31,7 @@ func TestFiveReplicasNeedFiveNodesThatAreUp(t *testing.T) {
 		for _, value := range []string{"", "1", "4", "7", "five"} {
 			require.ErrorContains(t, c.Admin.SetSetting(t.Context(), "replicas", value), "expected 3 or 5")
 		}
-		c.WaitUntil("the feature level is 2", func() bool { return c.GetStatusAfter(0).FeatureLevel == 2 })
+		c.WaitUntil("the feature level permits five replicas", func() bool { return c.GetStatusAfter(0).FeatureLevel >= 2 })
 		c.stopNodes(5)
 		time.Sleep(10 * time.Second)
 		require.ErrorContains(t, c.Admin.SetSetting(t.Context(), "replicas", "5"), "needs 5 nodes, and the cluster has 4")

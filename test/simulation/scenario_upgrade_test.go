@@ -25,14 +25,14 @@ func init() {
 	requireScenario("upgrade with rollbacks")
 }
 
-// checkUpgrade starts a second cluster at level 1, and upgrades and rolls back its nodes under load
-// and faults. Once the level is active, no member's disk may open at level 1.
+// checkUpgrade starts a second cluster at level 2, and upgrades and rolls back its nodes under load
+// and faults. Once the level is active, no member's disk may open at level 2.
 func (i *injector) checkUpgrade() error {
 	s := i.newSecondCluster("upgraded", upgradeFaults)
 	defer i.stopSecondCluster(s)
-	s.config.Replicas = threeReplicas // Five need level 2.
+	s.config.Replicas = threeReplicas
 	for _, m := range s.machines {
-		m.maxFeatureLevel = feature.Level1
+		m.maxFeatureLevel = feature.Level2
 	}
 	if err := s.startCluster(); err != nil {
 		return err
@@ -50,7 +50,7 @@ func (i *injector) checkUpgrade() error {
 		return err
 	}
 	for _, m := range s.machines {
-		if m.maxFeatureLevel == feature.Level1 {
+		if m.maxFeatureLevel == feature.Level2 {
 			upgradeBinary(m)
 		}
 	}
@@ -104,16 +104,16 @@ func (s *simulation) rollBackBinary(ctx context.Context, m *machine) error {
 	defer m.start()
 	sleep(ctx, drawDuration(s.random, 4*time.Second))
 	status, statusErr := s.admin.GetStatus(s.t.Context())
-	releaseHooks := &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Level1) }}
+	releaseHooks := &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Level2) }}
 	_, err := identity.Open(identity.Config{FS: m.copyDisk(), Directory: dataDirectory + "/v1/member", Hooks: releaseHooks})
 	switch {
 	case err != nil:
 		s.count("rollbacks refused")
 	case statusErr == nil && isAtNewestLevel(status):
-		return fmt.Errorf("the cluster uses level %d, and the disk of %s opens at level 1", status.FeatureLevel, m.name)
+		return fmt.Errorf("the cluster uses level %d, and the disk of %s opens at level 2", status.FeatureLevel, m.name)
 	default:
 		s.count("rollbacks")
-		m.maxFeatureLevel = feature.Level1
+		m.maxFeatureLevel = feature.Level2
 	}
 	return nil
 }

@@ -398,27 +398,20 @@ func TestPresentNodeThatIsRestoredToTheEarlierTimelineSetsItsDataAside(t *testin
 	})
 }
 
-func TestRecoveryRaisesTheFeatureLevelOnceThePresentNodesAreUpgraded(t *testing.T) {
+func TestDataOfFeatureLevel1IsRecoveredOnceThePresentNodesAreUpgraded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &powerCutCluster{recoveryCluster: recoverytest.StartOfSize[recoveryCluster](t, 5, 10, func(config *server.Config) {
 			config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Level1) }}
 		})}
 		time.Sleep(5 * time.Second)
-		c.rebootNodes([]uint64{1, 2, 3, 4, 5}, []uint64{4})
-		for _, node := range c.Nodes[:3] {
+		c.rebootNodes([]uint64{1, 2, 3, 4, 5}, nil)
+		for _, node := range c.Nodes {
 			node.Config.Hooks = nil
-			node.Start()
 		}
+		c.StartNodes(1, 2, 3, 4)
 		_, err := c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
-		require.ErrorContains(t, err, "node 4 at n3:7400 runs an earlier release")
-
-		c.StopNodes(4)
-		c.Nodes[3].Config.Hooks = nil
-		c.StartNodes(4)
-		_, err = c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.NoError(t, err)
-		require.EqualValues(t, feature.Level2, c.FetchStatus().FeatureLevel)
-		c.Nodes[absentNodeID-1].Config.Hooks = nil
+		require.GreaterOrEqual(t, c.FetchStatus().FeatureLevel, uint32(feature.Level2))
 		c.requireOneRecovery()
 	})
 }

@@ -7,12 +7,13 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-func TestLastReleaseAppliesNoAtomicBatchOrAddAsAPlainOne(t *testing.T) {
+func TestThirdReleaseAppliesNoAtomicBatchOrAddAsAPlainOne(t *testing.T) {
 	t.Parallel()
-	released, _ := getBuilds(t)
+	released := getRelease(t, release.Third)
 	cluster, key := startCluster(t, released), []byte("{u}/key")
 	put, add := []client.Mutation{{Key: key, Value: []byte("value")}}, []client.Mutation{{Key: key, Add: new(int64(1))}}
 	for name, refusal := range map[string]string{

@@ -10,12 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 func TestEncryptedContinuousBackupOfTheReleaseContinuesAndRestoresEachTime(t *testing.T) {
-	t.Parallel()
-	released, current := getBuilds(t)
+	forEachServedRelease(t, checkEncryptedBackupContinues)
+}
+
+func checkEncryptedBackupContinues(t *testing.T, released, current build) {
 	cluster, base, changes := startCluster(t, released), t.TempDir(), t.TempDir()
 	key, jobKey := testcluster.GenerateKeyPair(t), testcluster.GenerateKeyPair(t)
 	encryption := []string{"--encrypt-to", key.Recipient, "--identity", jobKey.Path}
@@ -50,13 +53,16 @@ func TestEncryptedContinuousBackupOfTheReleaseContinuesAndRestoresEachTime(t *te
 }
 
 func TestJobsOfTheReleaseWorkAtBothFeatureLevels(t *testing.T) {
-	t.Parallel()
-	released, current := getBuilds(t)
-	source, lines := startLoadedCluster(t, released)
-	destination := startCluster(t, released)
+	forEachServedRelease(t, checkJobsAtBothLevels)
+}
+
+func checkJobsAtBothLevels(t *testing.T, released, current build) {
+	last := getRelease(t, release.Last)
+	source, lines := startLoadedCluster(t, last)
+	destination := startCluster(t, last)
 	clusters := []*testcluster.Cluster{source, destination}
 	for _, cluster := range clusters {
-		released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "1")
+		released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "2")
 		upgradeAtOnce(t, cluster, current)
 	}
 	runJobs := func(level feature.Level) {
@@ -75,7 +81,7 @@ func TestJobsOfTheReleaseWorkAtBothFeatureLevels(t *testing.T) {
 		runAndCompare(source, "copy", "--overwrite", "--to", strings.Join(destination.Endpoints(), ","))
 		require.Equal(t, lines, released.requireSuccess(t, source, "scan").stdout)
 	}
-	runJobs(feature.Level1)
+	runJobs(feature.Level2)
 	for _, cluster := range clusters {
 		released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "auto")
 		waitForNewestLevel(t, cluster, current)

@@ -18,12 +18,12 @@ func TestWatermarksAndAChainOfIncrementsSpanAnUpgrade(t *testing.T) {
 	keys, base := testcluster.MakeKeys("key/", 2000), filepath.Join(t.TempDir(), "export")
 	cluster.PutKeys(t, keys, func(int) []byte { return nil })
 	released.requireSuccess(t, cluster, "export", "--output", base)
-	exportIncrement := func(b build, flags ...string) {
+	exportIncrement := func(b build) {
 		t.Helper()
 		cluster.DeleteKeys(t, keys[:30])
 		keys = keys[30:]
 		cluster.PutKeys(t, keys[100:120], func(int) []byte { return []byte(base) })
-		output := b.requireSuccess(t, cluster, append([]string{"export", "--output", base + "+", "--base", base}, flags...)...)
+		output := b.requireSuccess(t, cluster, "export", "--output", base+"+", "--base", base)
 		require.Contains(t, string(output.stdout), "exported 20 records that the base lacks")
 		base += "+"
 		current.requireSuccess(t, cluster, "diff", base, formatLocation(cluster))
@@ -31,16 +31,16 @@ func TestWatermarksAndAChainOfIncrementsSpanAnUpgrade(t *testing.T) {
 	exportIncrement(released)
 	for index, node := range cluster.Nodes() {
 		// The release continues the chain until one node is upgraded.
-		exporter, flags := current, []string{"--allow-inconsistent"}
+		exporter := current
 		if index == 0 {
-			exporter, flags = released, nil
+			exporter = released
 		}
 		require.NoError(t, node.Terminate())
 		startNode(t, node, current)
-		exportIncrement(exporter, flags...)
+		exportIncrement(exporter)
 		// The watermarks of this node then go to the others.
 		require.NoError(t, node.Terminate())
-		exportIncrement(current, "--allow-inconsistent")
+		exportIncrement(current)
 		startNode(t, node, current)
 	}
 	waitForNewestLevel(t, cluster, current)

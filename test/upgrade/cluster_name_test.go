@@ -6,13 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 func TestClusterOfTheReleaseHasItsIDAsItsName(t *testing.T) {
 	t.Parallel()
-	released, current := getBuilds(t)
+	released, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster := startCluster(t, released)
+	upgradeAtOnce(t, cluster, current)
 	status, node := getStatus(t, cluster, current), cluster.Nodes()[2]
 	require.Equal(t, status.ClusterID, status.ClusterName)
 	node.ExtraArguments = []string{"--cluster-name", "other"}
@@ -28,7 +30,7 @@ func TestClusterOfTheReleaseHasItsIDAsItsName(t *testing.T) {
 
 func TestInitOfTheReleaseTakesTheNameFromTheNodes(t *testing.T) {
 	t.Parallel()
-	released, current := getBuilds(t)
+	released, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, SkipInit: true, ExtraArguments: []string{"--cluster-name", "photos"}})
 	restartWithName := func(name string) {
 		node := cluster.Nodes()[2]

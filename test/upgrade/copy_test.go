@@ -8,13 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 func TestFollowingCopyOfTheReleaseIsTakenOverAndLockedOut(t *testing.T) {
-	t.Parallel()
-	released, current := getBuilds(t)
-	source, destination := startCluster(t, released), startCluster(t, released)
+	forEachServedRelease(t, checkFollowingCopyIsTakenOver)
+}
+
+func checkFollowingCopyIsTakenOver(t *testing.T, released, current build) {
+	source, destination := startCluster(t, getRelease(t, release.Last)), startCluster(t, released)
 	arguments := []string{"copy", "--follow", "--to", strings.Join(destination.Endpoints(), ","), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
 	isCopied := func(key string) func() bool {
 		released.requireSuccess(t, source, "put", key, "value")

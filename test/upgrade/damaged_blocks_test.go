@@ -53,7 +53,6 @@ func checkRepair(t *testing.T, cluster *testcluster.Cluster) error {
 	return nil
 }
 
-// The release serves no patch, so each damaged replica must resume the other's snapshot.
 func TestDamagedReplicasOfBothBuildsRepairEachOther(t *testing.T) {
 	t.Parallel()
 	for name, blockIndexes := range map[string][]int{
@@ -70,8 +69,7 @@ func TestDamagedReplicasOfBothBuildsRepairEachOther(t *testing.T) {
 
 // checkRepairDuringUpgrade upgrades the first node, and damages one block on a node for each of blockIndexes. A third node without damage loses its disk.
 func checkRepairDuringUpgrade(t *testing.T, blockIndexes []int) {
-	// A round of turns takes about 80 s, and a repair can need several.
-	const repairTimeout = 8 * time.Minute
+	const repairTimeout = 90 * time.Second
 	last, current := getBuilds(t)
 	cluster := testcluster.Start(t, localcluster.Config{Binary: last.binary, NodeCount: 3, PartitionCount: 1})
 	keys, values := testcluster.MakeKeys("key", 8), testcluster.MakeTraceableValues(8, 100<<10)

@@ -10,10 +10,7 @@ import (
 )
 
 func TestEachReleaseWithoutEncryptionRefusesAnEncryptedExport(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, released, current build) {
-		if released.name == release.Last.Version {
-			return
-		}
+	runWithReleases(t, func(t *testing.T, released, current build) {
 		key, jobKey := testcluster.GenerateKeyPair(t), testcluster.GenerateKeyPair(t)
 		source, _ := startLoadedCluster(t, current)
 		finished, unfinished := t.TempDir(), t.TempDir()
@@ -31,5 +28,5 @@ func TestEachReleaseWithoutEncryptionRefusesAnEncryptedExport(t *testing.T) {
 			require.ErrorContains(t, err, "format version 3")
 		}
 		require.Equal(t, earlierFiles, hashFiles(t, unfinished))
-	})
+	}, release.First, release.Second)
 }

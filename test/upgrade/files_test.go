@@ -49,14 +49,7 @@ func interruptJob(t *testing.T, b build, cluster *testcluster.Cluster, hasProgre
 
 // forEachRelease runs test in parallel with each release whose files must open.
 func forEachRelease(t *testing.T, test func(t *testing.T, released, current build)) {
-	t.Parallel()
-	for _, r := range []release.Release{release.First, release.Second, release.Last} {
-		t.Run(r.Version, func(t *testing.T) {
-			t.Parallel()
-			_, current := getBuilds(t)
-			test(t, getRelease(t, r), current)
-		})
-	}
+	runWithReleases(t, test, release.First, release.Second, release.Third, release.Last)
 }
 
 func TestDataDirectoriesTokensAndExportsOfEachReleaseOpenWhole(t *testing.T) {
@@ -81,7 +74,7 @@ func checkFilesOpenWhole(t *testing.T, released, current build) {
 	upgradeAtOnce(t, cluster, current)
 	waitForNewestLevel(t, cluster, current)
 	lastRelease, _ := getBuilds(t)
-	for _, b := range []build{lastRelease, current} {
+	for _, b := range []build{getRelease(t, release.Third), lastRelease, current} {
 		require.True(t, bytes.Equal(expected, b.requireSuccess(t, cluster, "scan").stdout), "%s: the records or their versions differ", b.name)
 		tail := b.requireSuccess(t, cluster, "scan", "--token", strings.TrimSpace(head.stderr))
 		require.True(t, bytes.Equal(expected, slices.Concat(head.stdout, tail.stdout)), "%s: the token resumes at another position", b.name)

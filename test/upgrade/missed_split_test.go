@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -28,15 +29,15 @@ func hasRevocableValue(t *testing.T, node *localcluster.Node, key storage.Revoca
 // The list of level 0 is deleted only when a span in it is replaced, so its deletion shows that it was read.
 func TestRetainedSpanOfLevel0EndsAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	last, current := getBuilds(t)
-	cluster := startClusterHeldAtLevel0(t, last, 4, 1)
+	third, current := getRelease(t, release.Third), getCurrentBuild(t)
+	cluster := startClusterHeldAtLevel0(t, third, 4, 1)
 	cluster.Client = cluster.NewClient(t, client.Config{})
 	keys := testcluster.MakeKeys("key", 100)
 	cluster.PutKeys(t, keys, func(int) []byte { return []byte("value") })
 	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
 	upgraded, peers := nodes[partition.Replicas[0]], []*localcluster.Node{nodes[partition.Replicas[1]], nodes[partition.Replicas[2]]}
 	killNodes(t, upgraded)
-	last.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
+	third.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
 	cluster.MoveReplica(t, partition, partition.Replicas[0])
 	cluster.DeleteKeys(t, keys[50:])
 	killNodes(t, peers...)

@@ -15,13 +15,13 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/loss"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 const recoveryKeyCount = 500
 
 func startRecoveryCluster(t *testing.T, servers build, nodeCount int) *testcluster.Cluster {
-	t.Parallel()
 	cluster := testcluster.Start(t, localcluster.Config{Binary: servers.binary, NodeCount: nodeCount, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
 	cluster.PutKeys(t, testcluster.MakeKeys("key", recoveryKeyCount), func(int) []byte { return []byte("value") })
 	servers.requireSuccess(t, cluster, "cluster", "check") // Every replica then has every write.
@@ -42,7 +42,10 @@ func failPower(t *testing.T, cluster *testcluster.Cluster, absentID uint64) {
 }
 
 func TestWaitingScanOfTheReleasedClientFollowsARebuiltPartition(t *testing.T) {
-	released, current := getBuilds(t)
+	forEachServedRelease(t, checkWaitingScanFollowsARebuiltPartition)
+}
+
+func checkWaitingScanFollowsARebuiltPartition(t *testing.T, released, current build) {
 	cluster := startRecoveryCluster(t, current, 4)
 	failPower(t, cluster, cluster.LocatePartition(t, "key").Replicas[0])
 	var output bytes.Buffer
@@ -55,27 +58,30 @@ func TestWaitingScanOfTheReleasedClientFollowsARebuiltPartition(t *testing.T) {
 }
 
 func TestReleasedClientTakesNoAbandonedIntervalForEmpty(t *testing.T) {
-	released, current := getBuilds(t)
+	t.Parallel()
+	last, current := getBuilds(t)
+	third := getRelease(t, release.Third)
 	cluster := startRecoveryCluster(t, current, 7)
 	nodes := cluster.MapNodes(t)
 	for _, nodeID := range cluster.LocatePartition(t, "key").Replicas {
 		require.NoError(t, nodes[nodeID].Kill())
 	}
 	current.requireSuccess(t, cluster, "cluster", "recover", "--yes", "--abandon-intervals")
-	for _, client := range []build{released, current} {
+	for _, client := range []build{third, last, current} {
 		for _, arguments := range [][]string{{"get", "key"}, {"put", "key", "value"}, {"scan"}} {
 			output, err := runCommand(client.newCommand(t, cluster, append(arguments, "--timeout", "1s")...))
 			var exit *exec.ExitError
 			require.ErrorAs(t, err, &exit, "%s: %v", client.name, arguments)
 			require.Equal(t, 3, exit.ExitCode(), "%s: %v", client.name, err)
-			require.Equal(t, client == current, strings.Contains(output.stderr, "has abandoned"), output.stderr)
+			require.Equal(t, client != third, strings.Contains(output.stderr, "has abandoned"), output.stderr)
 		}
 		client.requireSuccess(t, cluster, "partition", "list")
 	}
 }
 
 func TestRecoveriesOfTheReleaseStayListedAfterAnother(t *testing.T) {
-	released, current := getBuilds(t)
+	t.Parallel()
+	released, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster := startRecoveryCluster(t, released, 5)
 	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
 	for _, nodeID := range partition.Replicas[1:] {

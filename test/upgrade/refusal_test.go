@@ -19,7 +19,7 @@ import (
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-const levelRefusal = "supports feature level 1, and the cluster requires level 2; upgrade that node"
+const levelRefusal = "supports feature level 2, and the cluster requires level 3; upgrade that node"
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 	hashes := map[string][sha256.Size]byte{}
@@ -39,7 +39,7 @@ func requireDataRefused(t *testing.T, node *localcluster.Node, b build) {
 	t.Helper()
 	expected := hashFiles(t, node.DataDirectory)
 	node.Binary = b.binary
-	require.ErrorContains(t, node.Start(t.Context()), "run a newer telwick")
+	require.ErrorContains(t, node.Start(t.Context()), "has format version 3")
 	<-node.Exited()
 	require.Equal(t, expected, hashFiles(t, node.DataDirectory))
 }
@@ -80,7 +80,7 @@ func TestNewClusterStartsAtTheNewestLevelAndRefusesTheRelease(t *testing.T) {
 	requireDataRefused(t, cluster.Nodes()[0], released)
 }
 
-func TestClusterOfBothBuildsStartsAtLevel1(t *testing.T) {
+func TestClusterOfBothBuildsStartsAtLevel2(t *testing.T) {
 	t.Parallel()
 	released, current := getBuilds(t)
 	for _, initializer := range []build{released, current} {
@@ -92,7 +92,7 @@ func TestClusterOfBothBuildsStartsAtLevel1(t *testing.T) {
 		initializer.requireSuccess(t, cluster, "cluster", "init", "--partitions", "1")
 		current.requireSuccess(t, cluster, "put", "key", "value")
 		current.requireSuccess(t, cluster, "cluster", "check")
-		require.EqualValues(t, feature.Level1, getStatus(t, cluster, current).FeatureLevel)
+		require.EqualValues(t, feature.Level2, getStatus(t, cluster, current).FeatureLevel)
 
 		require.NoError(t, node.Terminate())
 		startNode(t, node, current)

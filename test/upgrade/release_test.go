@@ -22,8 +22,25 @@ type build struct{ name, binary string }
 // getBuilds returns the last release and this build.
 func getBuilds(t *testing.T) (last, current build) {
 	t.Helper()
-	return getRelease(t, release.Last), build{"current", testcluster.GetBinary(t)}
+	return getRelease(t, release.Last), getCurrentBuild(t)
 }
+
+// forEachServedRelease runs test in parallel with each release whose clients are served.
+func forEachServedRelease(t *testing.T, test func(t *testing.T, released, current build)) {
+	runWithReleases(t, test, release.Third, release.Last)
+}
+
+func runWithReleases(t *testing.T, test func(t *testing.T, released, current build), releases ...release.Release) {
+	t.Parallel()
+	for _, r := range releases {
+		t.Run(r.Version, func(t *testing.T) {
+			t.Parallel()
+			test(t, getRelease(t, r), getCurrentBuild(t))
+		})
+	}
+}
+
+func getCurrentBuild(t *testing.T) build { return build{"current", testcluster.GetBinary(t)} }
 
 func getRelease(t *testing.T, r release.Release) build {
 	t.Helper()

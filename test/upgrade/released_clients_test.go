@@ -53,12 +53,12 @@ func (r *pausedReader) finish(t *testing.T) (output string, exitCode int) {
 func startClusterAtLevel(t *testing.T, level feature.Level) restoreCluster {
 	released, current := getBuilds(t)
 	c := newRestoreCluster(startClusterOfSize(t, released, 5, 1))
-	if level == feature.Level1 {
-		released.requireSuccess(t, c.Cluster, "cluster", "set", "max-feature-level", "1")
+	if level == feature.Level2 {
+		released.requireSuccess(t, c.Cluster, "cluster", "set", "max-feature-level", "2")
 	}
 	c.importRecords(t, released, "kept", 2*restoredRecordCount, 60_000)
 	upgradeAtOnce(t, c.Cluster, current)
-	if level != feature.Level1 {
+	if level != feature.Level2 {
 		waitForNewestLevel(t, c.Cluster, current)
 	}
 	require.EqualValues(t, level, getStatus(t, c.Cluster, current).FeatureLevel)
@@ -67,10 +67,17 @@ func startClusterAtLevel(t *testing.T, level feature.Level) restoreCluster {
 
 // The Python client of the release is in python/tests/test_released_client.py.
 func TestClientsOfTheLastReleaseNoticeLostWritesAtEachLevel(t *testing.T) {
+	checkClientsNoticeLostWrites(t, release.Last, feature.Level2, feature.Newest)
+}
+
+func TestClientsOfTheThirdReleaseNoticeLostWrites(t *testing.T) {
+	checkClientsNoticeLostWrites(t, release.Third, feature.Newest)
+}
+
+func checkClientsNoticeLostWrites(t *testing.T, r release.Release, levels ...feature.Level) {
 	t.Parallel()
-	released, _ := getBuilds(t)
-	program := release.Last.BuildProgram(t, "testdata/scan_reader.go")
-	for _, level := range []feature.Level{feature.Level1, feature.Newest} {
+	released, program := getRelease(t, r), r.BuildProgram(t, "testdata/scan_reader.go")
+	for _, level := range levels {
 		for _, event := range []string{"restart", "restore", "recovery"} {
 			t.Run(fmt.Sprintf("level %d/%s", level, event), func(t *testing.T) {
 				t.Parallel()

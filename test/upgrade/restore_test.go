@@ -60,7 +60,7 @@ func (c restoreCluster) waitUntilReady(t *testing.T) {
 func (c restoreCluster) restoreDisks(t *testing.T) {
 	c.disks.RestoreDisks(t)
 	c.waitUntilReady(t)
-	c.importRecords(t, getRelease(t, release.Last), "later", 10*restoredRecordCount, 1)
+	c.importRecords(t, getRelease(t, release.Third), "later", 10*restoredRecordCount, 1)
 }
 
 // startReaders returns, for each kind of reader, a function that finishes it and reports whether it has noticed a restore.
@@ -232,7 +232,6 @@ func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(
 	require.Empty(t, slices.DeleteFunc(lostPositions, position.NewSet(intervals...).Contains), "positions of lost records outside %v", intervals)
 }
 
-// A voter of the release reports no uptime. If the job required one, every late first answer would fail it during an upgrade.
 func TestJobPassesALateFirstAnswerOfVotersOfTheRelease(t *testing.T) {
 	t.Parallel()
 	released, current := getBuilds(t)

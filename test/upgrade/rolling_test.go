@@ -45,11 +45,11 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 	compareReplicas()
 	restartNode(2, terminate, current)
 	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "down or not upgraded: nodes 4")
-	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "1")
+	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "2")
 	restartNode(3, terminate, current)
 	restartNode(0, kill, current)
 	restartNode(1, terminate, current)
-	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "Feature level: 1 of 2; max-feature-level is 1")
+	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "Feature level: 2 of 3; max-feature-level is 2")
 
 	for index, stop := range []func(*localcluster.Node) error{terminate, kill, kill, terminate} {
 		restartNode(index, stop, released)
@@ -58,11 +58,11 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 	for index := range nodes {
 		restartNode(index, terminate, current)
 	}
-	require.EqualValues(t, feature.Level1, getStatus(t, cluster, current).FeatureLevel, "the release's controller has kept the setting")
+	require.EqualValues(t, feature.Level2, getStatus(t, cluster, current).FeatureLevel, "the release's controller has kept the setting")
 
 	current.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "auto")
 	waitForNewestLevel(t, cluster, current)
-	_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "1"))
+	_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "2"))
 	require.ErrorContains(t, err, "never falls")
 	restartNode(0, kill, current)
 	restartNode(1, func(node *localcluster.Node) error {
@@ -82,12 +82,11 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 	released.requireSuccess(t, cluster, "cluster", "status")
 }
 
-// This build follows each truncation of a log with a record that the release must ignore.
 func TestRollbackOpensALogThatThisBuildHasTruncated(t *testing.T) {
 	t.Parallel()
 	released, current := getBuilds(t)
 	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 3, PartitionCount: 4})
-	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "1")
+	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "2")
 	keys := testcluster.MakeKeys("key", 200)
 	for index, next := range []build{current, released} {
 		upgradeAtOnce(t, cluster, next)

@@ -26,7 +26,7 @@ func hasFiles(t *testing.T, directory, pattern string) func() bool {
 func TestSegmentedExportsAndIncrementsThatEachReleaseBeganFinish(t *testing.T) {
 	t.Parallel()
 	// Release 0.1.0 has no segments, and those of 0.2.0 never wait for each other.
-	for r, flags := range map[release.Release][]string{release.Second: nil, release.Last: {"--no-wait"}} {
+	for r, flags := range map[release.Release][]string{release.Second: nil, release.Third: {"--no-wait"}} {
 		t.Run(r.Version, func(t *testing.T) {
 			t.Parallel()
 			checkSegmentedExportsFinish(t, getRelease(t, r), flags)
@@ -36,7 +36,7 @@ func TestSegmentedExportsAndIncrementsThatEachReleaseBeganFinish(t *testing.T) {
 
 // checkSegmentedExportsFinish passes firstSegmentFlags to each segment that must exit before the other starts.
 func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags []string) {
-	last, current := getBuilds(t)
+	third, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster, lines := startLoadedCluster(t, released)
 	base, inPass, inCatchUp, increment := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	released.requireSuccess(t, cluster, "export", "--output", base)
@@ -67,16 +67,16 @@ func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags
 	current.requireSuccess(t, cluster, "export", "--output", increment, "--base", base)
 	for export, flags := range map[string][]string{inPass: nil, inCatchUp: {"--prefix", "{tag}/"}, increment: nil} {
 		require.NotContains(t, current.requireSuccess(t, cluster, append([]string{"diff", export, formatLocation(cluster)}, flags...)...).stderr, "not a cut")
-		_, err := runCommand(last.newCommand(t, cluster, "verify", export))
-		require.ErrorContains(t, err, "upgrade it", "the last release would ignore the update")
+		_, err := runCommand(third.newCommand(t, cluster, "verify", export))
+		require.ErrorContains(t, err, "upgrade it", "release 0.3.0 would ignore the update")
 	}
 }
 
 func TestExportBelowFeatureLevel2NeedsAllowInconsistent(t *testing.T) {
 	t.Parallel()
 	const exitIncomplete = 3
-	last, current := getBuilds(t)
-	cluster, _ := startLoadedCluster(t, last)
+	third, current := getRelease(t, release.Third), getCurrentBuild(t)
+	cluster, _ := startLoadedCluster(t, third)
 	whole, segmented, consistent := filepath.Join(t.TempDir(), "export"), t.TempDir(), t.TempDir()
 	for _, arguments := range [][]string{{"export", "--output", whole}, {"export", "--output", segmented, "--no-wait", "--segment", "0/2"}} {
 		command := current.newCommand(t, cluster, arguments...)
@@ -86,7 +86,7 @@ func TestExportBelowFeatureLevel2NeedsAllowInconsistent(t *testing.T) {
 		current.requireSuccess(t, cluster, append(arguments, "--allow-inconsistent")...)
 	}
 	require.Contains(t, current.requireSuccess(t, cluster, "verify", whole).stderr, "not a cut")
-	_, err := runCommand(last.newCommand(t, cluster, "export", "--output", segmented, "--segment", "1/2"))
+	_, err := runCommand(third.newCommand(t, cluster, "export", "--output", segmented, "--segment", "1/2"))
 	require.ErrorContains(t, err, "upgrade it")
 
 	upgradeAtOnce(t, cluster, current)
@@ -94,7 +94,7 @@ func TestExportBelowFeatureLevel2NeedsAllowInconsistent(t *testing.T) {
 	current.requireSuccess(t, cluster, "export", "--output", segmented, "--segment", "1/2")
 	require.NotContains(t, current.requireSuccess(t, cluster, "diff", segmented, whole).stderr, segmented+" is not a cut")
 	current.requireSuccess(t, cluster, "export", "--output", consistent)
-	last.requireSuccess(t, cluster, "diff", whole, consistent)
+	third.requireSuccess(t, cluster, "diff", whole, consistent)
 }
 
 // listOverwriteFlags returns the flags with which an import of b replaces existing records.

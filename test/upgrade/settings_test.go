@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/release"
 )
 
 func TestSettingThatTheControllerLacksAsksForAnUpgrade(t *testing.T) {
 	t.Parallel()
-	released, current := getBuilds(t)
+	released, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster := startCluster(t, released)
 	for name, value := range map[string]string{"replicas": "5", "auto-recover-after": "10m", "max-cut-age": "1h", "max-atomic-tag-size": "1GiB"} {
 		_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", name, value))

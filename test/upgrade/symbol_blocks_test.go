@@ -80,9 +80,9 @@ func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 		fmt.Sprint(partition.Replicas[0]), "--to", fmt.Sprint(releaseNodeID))
 	current.requireSuccess(t, cluster, "cluster", "check")
 
-	for exporter, flags := range map[build][]string{released: nil, current: {"--allow-inconsistent"}} {
+	for _, exporter := range []build{released, current} {
 		location := filepath.Join(t.TempDir(), "export")
-		exporter.requireSuccess(t, cluster, append([]string{"export", "--output", location}, flags...)...)
+		exporter.requireSuccess(t, cluster, "export", "--output", location)
 		released.requireSuccess(t, cluster, "import", location, "--overwrite", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
 		current.requireSuccess(t, cluster, "cluster", "check")
 		requireRecords(exporter)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -42,25 +43,27 @@ func TestWritingJobsOfBothReleasesRunOrAreRefusedAtEachStepOfAnUpgrade(t *testin
 			}
 		}
 	}
-	released.requireSuccess(t, destination, "cluster", "set", "max-feature-level", "1")
+	released.requireSuccess(t, destination, "cluster", "set", "max-feature-level", "2")
 	for _, node := range destination.Nodes() {
-		checkJobs(current, "needs feature level 2")
+		checkJobs(current, "")
 		require.NoError(t, node.Terminate())
 		startNode(t, node, current)
 		checkJobs(released, "")
 	}
-	checkJobs(current, "needs feature level 2")
+	checkJobs(current, "")
 
 	current.requireSuccess(t, destination, "cluster", "set", "max-feature-level", "auto")
 	waitForNewestLevel(t, destination, current)
 	checkJobs(released, "")
-	checkJobs(released, "no longer coordinates the segments", "--segment", "0/2")
+	third := getRelease(t, release.Third)
+	checkJobs(third, "")
+	checkJobs(third, "no longer coordinates the segments", "--segment", "0/2")
 	checkJobs(current, "")
 }
 
 func TestSegmentOfTheReleaseIsTakenOverUnderAJobID(t *testing.T) {
 	t.Parallel()
-	released, current := getBuilds(t)
+	released, current := getRelease(t, release.Third), getCurrentBuild(t)
 	source, _ := startLoadedCluster(t, released)
 	destination, export := startCluster(t, released), t.TempDir()
 	released.requireSuccess(t, source, "export", "--output", export)

@@ -19,6 +19,9 @@ func (s *Store) GetFeatureLevel() feature.Level {
 // GetSupportedFeatureLevel returns the newest level of this build.
 func (s *Store) GetSupportedFeatureLevel() uint32 { return s.supportedLevel }
 
+// GetLowestFeatureLevel returns the lowest level at which this build runs, which is the newest of the preceding release.
+func (s *Store) GetLowestFeatureLevel() uint32 { return s.supportedLevel - 1 }
+
 // RaiseFeatureLevels stores the cluster's levels, and lowers none. Once it returns nil, no binary
 // below levels.Required opens the data directory.
 func (s *Store) RaiseFeatureLevels(levels *pb.FeatureLevels) error {
@@ -36,6 +39,11 @@ func (s *Store) writeIdentityFile(state *pb.MemberState) error {
 	requiredLevel := state.FeatureLevels.GetRequired()
 	if requiredLevel > s.supportedLevel {
 		return fmt.Errorf("%w: it supports feature level %d, and the cluster requires level %d", ErrOutdatedBinary, s.supportedLevel, requiredLevel)
+	}
+	if s.config.MarkLevel != nil && requiredLevel > s.GetState().GetFeatureLevels().GetRequired() {
+		if err := s.config.MarkLevel(feature.Level(requiredLevel)); err != nil {
+			return err
+		}
 	}
 	return s.writeFile(identityFileName, baseFormatVersion+requiredLevel, state)
 }

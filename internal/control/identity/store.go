@@ -33,6 +33,8 @@ type Config struct {
 	Directory string
 	// Address and HTTPAddress are the advertised addresses.
 	Address, HTTPAddress, Zone, Rack string
+	// MarkLevel, unless it is nil, is called before a higher required feature level is stored.
+	MarkLevel func(feature.Level) error
 	// Hooks is nil outside simulations.
 	Hooks *testhook.Hooks
 }

@@ -99,9 +99,6 @@ func (j *joiner) handleFound(_ context.Context, bootstrapConfig *pb.BootstrapCon
 	if err := bootstrapConfig.Validate(); err != nil {
 		return nil, err
 	}
-	if bootstrapConfig.ComputeFeatureLevels().GetActive() == 0 {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "an initial member runs a release before 0.3.0; upgrade it")
-	}
 	defer j.joinSignal.Notify()
 	return &pb.Empty{}, j.identity.Update(func(state *pb.MemberState) error {
 		reservation, record := j.getReservationLocked(state), findInitialMember(bootstrapConfig, state.StoreId)

@@ -53,6 +53,8 @@ type Config struct {
 	// MaxInitialReplicaCount is 0 for no limit.
 	MaxInitialReplicaCount uint32
 	ReleaseLock            jobrecord.LockReleaser
+	// MarkLevel is identity.Config.MarkLevel.
+	MarkLevel func(feature.Level) error
 	// Hooks is nil outside simulations.
 	Hooks  *testhook.Hooks
 	Logger *slog.Logger
@@ -96,7 +98,7 @@ func Open(config Config) (*Member, error) {
 	seeds := slices.DeleteFunc(slices.Clone(config.Join), func(address string) bool { return address == config.Address })
 	store, err := identity.Open(identity.Config{
 		FS: cmp.Or(config.FS, vfs.Default), Directory: config.Directory, Address: config.Address, HTTPAddress: config.HTTPAddress, Zone: config.Zone, Rack: config.Rack,
-		Hooks: config.Hooks,
+		MarkLevel: config.MarkLevel, Hooks: config.Hooks,
 	})
 	if err != nil {
 		return nil, err
@@ -140,7 +142,7 @@ func Open(config Config) (*Member, error) {
 
 // Join serves the control plane on server, and returns once the node has an identity: a stored one,
 // one from `cluster init`, or one from a member at a Config.Join address. It can return
-// ErrIdentityLost, ErrDuplicateIdentity or ErrLevel0Peer.
+// ErrIdentityLost, ErrDuplicateIdentity or ErrPeerLevelTooLow.
 func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dialer, pool *wire.Pool, engine *storage.Engine) error {
 	m.server = server
 	m.relay.Register(server, pool)
@@ -159,7 +161,7 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	if isFirstStart && m.relay.Table.GetNode(m.identity.GetNodeID()).GetAddress() == m.identity.GetAddress() {
 		return nil
 	}
-	if err := m.features.leaveLevel0(ctx, m.guard.newStartingDialer(dialer), m.guard.listCheckInTargets()); err != nil {
+	if err := m.features.raiseToLowestLevel(ctx, m.guard.newStartingDialer(dialer), m.guard.listCheckInTargets()); err != nil {
 		return err
 	}
 	if err := m.guard.checkInAtStart(ctx, dialer); err != nil {
@@ -286,7 +288,7 @@ func (m *Member) Identity() *pb.Identity {
 // AdmitPeer is a wire.AdmitFunc. It refuses another timeline, a lost node, an outdated binary and a superseded process,
 // and learns the address of any other.
 func (m *Member) AdmitPeer(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
-	if err := m.features.checkLevel0Peer(remote); err != nil {
+	if err := m.features.checkPeerLevel(remote); err != nil {
 		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "%v", err)
 	}
 	if remote.ClusterId != m.identity.GetClusterID() {

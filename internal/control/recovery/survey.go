@@ -10,7 +10,6 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/recoveryplan"
 	"github.com/telwick/telwick/internal/protocol/directory"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -86,30 +85,16 @@ func (s *survey) askAddresses(ctx context.Context, addresses []string) error {
 	}
 	slices.Sort(addresses)
 	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return s.settledAddresses[address] })
-	responses, errs := rpc.CallEach(addresses, func(address string) (*pb.SurveyResponse, error) { return s.askAddress(ctx, address) })
+	responses, errs := rpc.CallEach(addresses, func(address string) (*pb.SurveyResponse, error) {
+		response, _ := callNode(ctx, s.pool, wire.MethodSurvey, wire.Target{Address: address}, s.request) // A node without an answer is absent.
+		return response, nil
+	})
 	for index, response := range responses {
 		if response != nil {
 			errs[index] = s.addAnswer(answer{response, wire.Target{Address: addresses[index], NodeID: response.Node.GetId()}})
 		}
 	}
 	return cmp.Or(append(errs, ctx.Err())...)
-}
-
-// askAddress returns nil if no member answers, and an error only if the survey must fail.
-func (s *survey) askAddress(ctx context.Context, address string) (*pb.SurveyResponse, error) {
-	target := wire.Target{Address: address}
-	response, err := callNode(ctx, s.pool, wire.MethodSurvey, target, s.request)
-	record := response.GetNode()
-	if err != nil && !wire.IsNotSent(err) {
-		// Release 0.3.0 lacks the method.
-		if description, _ := callNode(ctx, s.pool, wire.MethodDescribe, target, &pb.Empty{}); description.GetClusterId() == s.request.ClusterId {
-			record = description.Node
-		}
-	}
-	if record != nil && feature.Level(record.SupportedFeatureLevel) < feature.Level2 {
-		return nil, newRefusal("node %d at %s runs an earlier release; restart every running node with this one, and repeat the command", record.Id, address)
-	}
-	return response, nil
 }
 
 func (s *survey) addAnswer(added answer) error {

@@ -11,9 +11,9 @@ import "github.com/telwick/telwick/internal/protocol/pb"
 type Level uint32
 
 const (
-	// Level1 is the level of release 0.3.0, and the lowest at which this build runs. Stored data of level 0 opens at it.
+	// Level1 is the level of release 0.3.0.
 	Level1 Level = 1
-	// Level2 is the level of release 0.4.0.
+	// Level2 is the level of release 0.4.0, and the lowest at which this build runs. Stored data of lower levels opens at it.
 	Level2 Level = 2
 	// Level3 holds what release 0.5.0 adds.
 	Level3 Level = 3

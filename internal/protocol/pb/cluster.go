@@ -47,7 +47,7 @@ func (f *BootstrapConfig) Validate() error {
 	if limit := min(MaxInitialPartitionCount, len(f.Nodes)*maxReplicasPerInitialMember/ReplicationFactor); f.PartitionCount == 0 || int(f.PartitionCount) > limit {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "the partition count is %d; with %d nodes it must be from 1 to %d", f.PartitionCount, len(f.Nodes), limit)
 	}
-	isUsed := map[string]bool{}
+	isUsed, lowestLevel := map[string]bool{}, f.ComputeFeatureLevels().GetActive()
 	for i, node := range f.Nodes {
 		if node.Id != uint64(i+1) {
 			return Errorf(Code_CODE_INVALID_ARGUMENT, "initial member %d has the ID %d", i+1, node.Id)
@@ -56,6 +56,10 @@ func (f *BootstrapConfig) Validate() error {
 			return Errorf(Code_CODE_INVALID_ARGUMENT, "two nodes advertise the address %s; give each its own --advertise", node.Address)
 		}
 		isUsed[node.Address] = true
+		if node.SupportedFeatureLevel > lowestLevel+1 {
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "the node at %s supports feature level %d, and another initial member only level %d; upgrade that member",
+				node.Address, node.SupportedFeatureLevel, lowestLevel)
+		}
 	}
 	return nil
 }

@@ -66,6 +66,7 @@ type Layout struct {
 	DataDirectory, ReplicaDirectory string
 	// These are the subdirectories of a state.
 	StoreName, LogName, MemberName string
+	MarkerNames                    []string
 }
 
 // itemProgress is what this process has done with an item. A new process judges it again.

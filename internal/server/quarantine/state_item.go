@@ -101,7 +101,11 @@ func (s *stateItem) removeOriginals() error {
 // removeRemainder leaves the directory if an operator has put a file into it.
 func (s *stateItem) removeRemainder() error {
 	layout := s.eraser.Layout
-	if err := removePaths(layout.FS, s.directory, append([]string{s.joinPath(layout.MemberName)}, listRemainderPaths(s.getStem())...)...); err != nil {
+	paths := []string{s.joinPath(layout.MemberName)}
+	for _, name := range layout.MarkerNames {
+		paths = append(paths, s.joinPath(name))
+	}
+	if err := removePaths(layout.FS, s.directory, append(paths, listRemainderPaths(s.getStem())...)...); err != nil {
 		return err
 	}
 	if names, err := listNames(layout.FS, s.directory); err != nil || len(names) > 0 {
