@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/job/archive/archivetest"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
@@ -106,7 +107,7 @@ func TestExportsStillImportAndNewerOnesAreRefused(t *testing.T) {
 func raiseFormatVersion(t *testing.T, document []byte) []byte {
 	raised := regexp.MustCompile(`version": ?\d+`).ReplaceAll(document, []byte(`version": 999`))
 	require.NotEqual(t, document, raised)
-	return raised
+	return archivetest.UpdateChecksum(raised)
 }
 
 // The packages that own the files inside a data directory test the versions of those files.

@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/archive/archivetest"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/job/diffjob"
@@ -135,7 +136,7 @@ func writeJobFixtures(t *testing.T, directory string) {
 	})
 	ownerPattern := regexp.MustCompile(`"host":"[^"]*"`)
 	for _, path := range listFiles(t, filepath.Join(directory, unfinishedExport, "checkpoint-*")) {
-		require.NoError(t, os.WriteFile(path, ownerPattern.ReplaceAll(readFile(t, path), []byte(`"host":"backup"`)), 0o644))
+		require.NoError(t, os.WriteFile(path, archivetest.UpdateChecksum(ownerPattern.ReplaceAll(readFile(t, path), []byte(`"host":"backup"`))), 0o644))
 	}
 	for name, run := range listCheckpointedJobs(t, directory, source) {
 		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -155,6 +156,7 @@ func TestIncrementRefusesABaseThatLacksUnchangedRecords(t *testing.T) {
 	manifest.Files[0].Marks = jobtest.OpenExport(t, later).Files[0].Marks
 	content, err := json.Marshal(manifest)
 	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(base, fmt.Sprintf("manifest-copy-%.16s.json", jobtest.OpenExport(t, base).ManifestSHA256))))
 	require.NoError(t, os.WriteFile(filepath.Join(base, archive.ManifestName), content, 0o600))
 	cluster.DeleteKeys(t, testcluster.MakeKeys(strings.Repeat("k", 4000), 200)...) // The replicas forget which keys were written.
 	assert.Contains(t, cluster.Run(t, 2, "export", "--output", t.TempDir(), "--base", base).Stderr, "lacks records that the cluster reports as unchanged")

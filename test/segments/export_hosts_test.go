@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/archive/archivetest"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/jobtest"
@@ -230,7 +231,7 @@ func TestMergedSegmentOfAnotherExportIsRefused(t *testing.T) {
 	old.Start(t, 0, "--no-wait").WaitForExit(t, 0)
 	path := filepath.Join(old.Location, "segment-0000.json")
 	backdated := strings.Replace(jobtest.ReadMatchingFiles(t, path), `"start_time": "2`, `"start_time": "1`, 1)
-	require.NoError(t, os.WriteFile(path, []byte(backdated), 0o600))
+	require.NoError(t, os.WriteFile(path, archivetest.UpdateChecksum([]byte(backdated)), 0o600))
 	assert.Contains(t, mergeAndFinish(ofOtherCluster), "segment-0000.json of another export")
 	assert.Contains(t, mergeAndFinish(ofOtherPrefix), "segment-0000.json of another export")
 	assert.Contains(t, mergeAndFinish(old), "--max-checkpoint-age")

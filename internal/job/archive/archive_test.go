@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -204,11 +203,9 @@ func TestAlteredManifestIsRefused(t *testing.T) {
 		manifest := original.Manifest
 		manifest.Files = slices.Clone(manifest.Files)
 		alter(&manifest)
-		content, err := json.Marshal(manifest)
-		require.NoError(t, err)
 		path := filepath.Join(original.Store.String(), ManifestName)
-		require.NoError(t, os.WriteFile(path, content, 0o600))
-		_, err = OpenComplete(t.Context(), path, testTimeout)
+		require.NoError(t, os.WriteFile(path, manifest.encode(), 0o600))
+		_, err := OpenComplete(t.Context(), path, testTimeout)
 		assert.ErrorContains(t, err, expected)
 	}
 }

@@ -32,7 +32,9 @@ func (s *baseSearch) openBases(ctx context.Context, e *Export) (err error) {
 		defer e.divideState()
 	}
 	for ; err == nil && e.IsIncremental(); e = e.base {
-		e.base, err = s.findBase(ctx, e)
+		if e.base, err = s.findBase(ctx, e); err == nil && !e.hasChecksum {
+			err = e.checkMatchesBase()
+		}
 	}
 	return err
 }

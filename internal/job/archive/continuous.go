@@ -29,6 +29,8 @@ type Continuous struct {
 	Header
 	encryption.Protection
 	Store blob.Store
+
+	hasChecksum bool
 }
 
 // OpenContinuous reads only the header. Its error wraps fs.ErrNotExist if store has no continuous backup.
@@ -40,7 +42,7 @@ func OpenContinuous(ctx context.Context, store blob.Store) (*Continuous, error) 
 	if !manifest.IsIncremental() || manifest.SegmentCount < 0 || manifest.SegmentCount > segment.MaxCount {
 		return nil, newCorruptionError(ContinuousName, "base or segment_count is missing or invalid")
 	}
-	return &Continuous{Header: manifest.Header, Protection: manifest.Protection, Store: store}, nil
+	return &Continuous{Header: manifest.Header, Protection: manifest.Protection, Store: store, hasChecksum: manifest.hasChecksum}, nil
 }
 
 func (c *Continuous) getSegmentCount() int { return max(c.SegmentCount, 1) }

@@ -50,6 +50,9 @@ func openLatestState(ctx context.Context, store blob.Store) (*Export, error) {
 }
 
 func (c *Continuous) readLogEnds(ctx context.Context) ([]round, error) {
+	if err := c.checkSegmentCount(ctx); err != nil {
+		return nil, err
+	}
 	return mapLogs(ctx, c, func(ctx context.Context, log *roundLog) (round, error) {
 		sequence, err := log.findLastSequence(ctx)
 		if err != nil || sequence < 0 {

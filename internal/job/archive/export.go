@@ -32,6 +32,8 @@ type Export struct {
 	Notice string
 
 	location string
+	// hasChecksum reports that the manifest has a checksum of its own, or that of an encrypted document.
+	hasChecksum bool
 	// base is nil unless the export is incremental and has its base.
 	base *Export
 	// lacksBase reports that the data files are change files whose base is lost or unknown.
@@ -120,7 +122,14 @@ func trimManifestName(location string) string {
 }
 
 func readManifest(ctx context.Context, store blob.Store) (*Export, error) {
-	return readManifestFile(ctx, store, ManifestName)
+	export, err := readManifestFile(ctx, store, ManifestName)
+	if err == nil && !export.hasChecksum {
+		err = checkManifestDigest(ctx, store, export.ManifestSHA256)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return export, nil
 }
 
 func readManifestFile(ctx context.Context, store blob.Store, name string) (*Export, error) {
@@ -140,9 +149,9 @@ func readManifestFile(ctx context.Context, store blob.Store, name string) (*Expo
 		return nil, err
 	}
 	if document, isEncrypted := file.(*encryption.Document); isEncrypted {
-		return &Export{Manifest: *manifest, ManifestSHA256: document.SHA256, Store: store, Protection: document.Protection}, nil
+		return &Export{Manifest: *manifest, ManifestSHA256: document.SHA256, Store: store, Protection: document.Protection, hasChecksum: true}, nil
 	}
-	return &Export{Manifest: *manifest, ManifestSHA256: computeDigest(content), Store: store}, nil
+	return &Export{Manifest: *manifest, ManifestSHA256: computeDigest(content), Store: store, hasChecksum: hasChecksum(content)}, nil
 }
 
 func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {

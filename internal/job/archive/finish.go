@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,11 +106,6 @@ func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[stri
 	_ = store.DiscardStaged(ctx, func(name string) bool { return name == ManifestName || isObsolete(name) })
 	_ = deleteFiles(ctx, store, listing, func(name string) bool { return isObsolete(name) && !isListed[name] })
 	return nil
-}
-
-func (m *Manifest) encode() []byte {
-	content, _ := json.MarshalIndent(m, "", "  ") // No field can fail.
-	return append(content, '\n')
 }
 
 func isProgressFile(name string) bool {

@@ -5,6 +5,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -155,7 +156,7 @@ func CheckFormatVersion(name string, content []byte, supportedVersion int) error
 
 // decodeDocument decodes the manifest or checkpoint called name.
 func decodeDocument[Document Manifest | checkpoint | updatePlan | roundsDocument](name string, content []byte, supportedVersion int) (*Document, error) {
-	if err := CheckFormatVersion(name, content, supportedVersion); err != nil {
+	if err := cmp.Or(checkChecksum(name, content), CheckFormatVersion(name, content, supportedVersion)); err != nil {
 		return nil, err
 	}
 	document := new(Document)

@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,8 +68,7 @@ func (s *Session) reopenIfDamaged(ctx context.Context, view partStore, checkResu
 	for _, file := range manifest.Files {
 		snapshot.Files = append(snapshot.Files, StagedFile{File: file})
 	}
-	encoded, _ := json.Marshal(snapshot) // No field can fail.
-	if err := createExclusively(ctx, view, formatCheckpointName(lastSequence+1), encoded); err != nil {
+	if err := createExclusively(ctx, view, formatCheckpointName(lastSequence+1), encodeDocument(snapshot)); err != nil {
 		return err
 	}
 	// Another process may have repaired the part meanwhile.

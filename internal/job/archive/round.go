@@ -117,8 +117,7 @@ func encodeRounds(rounds []round) []byte {
 			document.FormatVersion = holdsVersion
 		}
 	}
-	content, _ = json.Marshal(document)
-	return content
+	return encodeDocument(document)
 }
 
 func (d *roundsDocument) decodeRounds(name string) (rounds []round, err error) {

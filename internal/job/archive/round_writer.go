@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -75,8 +74,7 @@ func createContinuous(ctx context.Context, store blob.Store, header Header) erro
 		}
 	}
 	header.FormatVersion = formatVersion
-	content, _ := json.Marshal(header) // No field can fail.
-	if err := createExclusively(ctx, store, ContinuousName, append(content, '\n')); !errors.Is(err, ErrFenced) {
+	if err := createExclusively(ctx, store, ContinuousName, encodeDocument(header)); !errors.Is(err, ErrFenced) {
 		return err
 	}
 	return nil

@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -140,8 +139,7 @@ func (s *Session) encodeCheckpoint(entry checkpoint) []byte {
 	} else if s.committedWatermarks != nil {
 		entry.Watermarks, entry.OmitsKnownHeads = entry.Watermarks.WithoutHeadsOf(s.committedWatermarks), true
 	}
-	content, _ := json.Marshal(entry) // No field can fail.
-	return content
+	return encodeDocument(entry)
 }
 
 func (s *Session) commit(ctx context.Context, entry checkpoint) (err error) {

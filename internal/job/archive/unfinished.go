@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"sync"
@@ -158,7 +157,7 @@ func readOrCreateCheckpoint(ctx context.Context, store blob.Store, sequence int,
 		if buildErr != nil {
 			return nil, buildErr
 		}
-		content, _ = json.Marshal(entry) // No field can fail.
+		content = encodeDocument(entry)
 		err = blob.WriteFile(ctx, store, name, content)
 		if errors.Is(err, fs.ErrExist) {
 			content, err = readDocument(ctx, store, name)

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -98,9 +97,8 @@ func (u *Unfinished) RuleOutUpdate(ctx context.Context, result *Result) (isFinal
 // createPlan reports whether plan has become the one that follows result.
 func (u *Unfinished) createPlan(ctx context.Context, result *Result, plan updatePlan) (bool, error) {
 	plan.FormatVersion, plan.PassID = updateVersion, result.passID
-	content, _ := json.Marshal(plan) // No field can fail.
 	name := formatUpdatePlanName(result.updateNumber + 1)
-	err := createExclusively(ctx, u.store, name, content)
+	err := createExclusively(ctx, u.store, name, encodeDocument(plan))
 	if errors.Is(err, ErrFenced) {
 		return false, nil
 	} else if err != nil {

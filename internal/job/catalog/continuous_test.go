@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/archive/archivetest"
 	"github.com/telwick/telwick/internal/job/blob"
 )
 
@@ -123,6 +124,7 @@ func TestContinuousBackupWithADamagedLastRoundOrHeaderSupersedesNothing(t *testi
 			r.writeContinuous("changes", "base")
 			content, err := blob.ReadFile(t.Context(), r.openStore("changes"), name)
 			require.NoError(t, err)
+			content = archivetest.RemoveChecksum(content) // A header that fails its checksum is as good as lost.
 			r.writeFile("changes", name, regexp.MustCompile(damage.pattern).ReplaceAllString(string(content), damage.replacement))
 			r.expireAll()
 			r.requirePruned()
