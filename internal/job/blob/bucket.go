@@ -2,7 +2,6 @@ package blob
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -91,8 +90,8 @@ func (b *bucket) downloadFrom(ctx context.Context, name string, offset int64, fi
 		request.Range = new(fmt.Sprintf("bytes=%d-", offset))
 	}
 	object, err := b.client.GetObject(ctx, request)
-	if isUnconfirmedAbsence(err) {
-		err = cmp.Or(b.confirmAbsence(ctx, name), err)
+	if classifyError(err) == classUnconfirmedAbsence {
+		err = b.confirmAbsence(ctx, name)
 	}
 	if err != nil {
 		return 0, err
@@ -150,7 +149,7 @@ func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3
 func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
 	var body bytes.Buffer
 	page, err := b.client.ListObjectsV2(ctx, request, copyResponseBody(&body))
-	if isUnconfirmedAbsence(err) {
+	if classifyError(err) == classUnconfirmedAbsence {
 		return nil, fmt.Errorf("status 404 for a listing, without the error code NoSuchBucket; check the endpoint: %s", err.Error())
 	}
 	if err != nil {
@@ -190,7 +189,7 @@ func copyResponseBody(body *bytes.Buffer) func(*s3.Options) {
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	_, err := sendRequest(ctx, b, name, func() (*s3.DeleteObjectOutput, error) {
 		output, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.getKey(name)})
-		if isUnconfirmedAbsence(err) {
+		if classifyError(err) == classUnconfirmedAbsence {
 			err = b.confirmAbsence(ctx, name)
 		}
 		return output, err
@@ -198,7 +197,7 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 	return ignoreNotExist(err)
 }
 
-// confirmAbsence follows a 404 that may be a gateway's. It returns a temporary error unless a listing lacks name.
+// confirmAbsence follows a 404 that may be a gateway's. It returns errAbsenceConfirmed if a listing lacks name, and otherwise a temporary error.
 func (b *bucket) confirmAbsence(ctx context.Context, name string) error {
 	page, err := b.fetchListingPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(name)})
 	if err != nil {
@@ -210,7 +209,7 @@ func (b *bucket) confirmAbsence(ctx context.Context, name string) error {
 			return errors.New("status 404 for an object that is still listed")
 		}
 	}
-	return nil
+	return errAbsenceConfirmed
 }
 
 func (b *bucket) Create(name string) (Writer, error) {

@@ -36,6 +36,8 @@ const (
 	// classUnknownCredentials is classExpiredCredentials once the server has accepted a request, and otherwise permanent.
 	classUnknownCredentials
 	classNotFound
+	// classUnconfirmedAbsence is a 404 without an error code of S3, which may be a gateway's. It is temporary.
+	classUnconfirmedAbsence
 	classExists
 	// classInvalidLocation means that no request to this bucket, region and server can succeed.
 	classInvalidLocation
@@ -61,10 +63,16 @@ var classByErrorCode = map[string]errorClass{
 	"InvalidToken":                       classUnknownCredentials,
 	"InvalidTokenId":                     classUnknownCredentials,
 	"SignatureDoesNotMatch":              classUnknownCredentials,
+	"NoSuchBucket":                       classNotFound,
+	"NoSuchKey":                          classNotFound,
+	"NoSuchUpload":                       classNotFound,
 	"AuthorizationHeaderMalformed":       classInvalidLocation,
 	"IllegalLocationConstraintException": classInvalidLocation,
 	"InvalidBucketName":                  classInvalidLocation,
 }
+
+// errAbsenceConfirmed replaces an error of classUnconfirmedAbsence once a listing lacks the object.
+var errAbsenceConfirmed = errors.New("the object is not listed")
 
 type statusError interface {
 	error
@@ -74,6 +82,9 @@ type statusError interface {
 func classifyError(err error) errorClass {
 	if credentialsErr, ok := errors.AsType[credentialsError](err); ok {
 		return credentialsErr.class
+	}
+	if errors.Is(err, errAbsenceConfirmed) {
+		return classNotFound
 	}
 	if apiErr, ok := errors.AsType[smithy.APIError](err); ok {
 		if class, isListed := classByErrorCode[apiErr.ErrorCode()]; isListed {
@@ -90,7 +101,7 @@ func classifyError(err error) errorClass {
 	}
 	switch status {
 	case http.StatusNotFound:
-		return classNotFound
+		return classUnconfirmedAbsence
 	case http.StatusPreconditionFailed:
 		return classExists
 	case http.StatusMovedPermanently, http.StatusNotImplemented:
@@ -152,7 +163,7 @@ func (r *retrier) run(ctx context.Context, attempt func() error) error {
 			fallthrough
 		case classExpiredCredentials:
 			r.invalidateCredentials()
-		case classTemporary:
+		case classTemporary, classUnconfirmedAbsence:
 		}
 		if errors.As(err, new(progressError)) {
 			r.recordProgress()
@@ -167,12 +178,6 @@ func (r *retrier) run(ctx context.Context, attempt func() error) error {
 			return interruption.GetError(ctx)
 		}
 	}
-}
-
-// isUnconfirmedAbsence reports a 404 without an error code with which S3 reports an absent object or bucket. It may be a gateway's.
-func isUnconfirmedAbsence(err error) bool {
-	apiErr, hasCode := errors.AsType[smithy.APIError](err)
-	return classifyError(err) == classNotFound && (!hasCode || (apiErr.ErrorCode() != "NoSuchKey" && apiErr.ErrorCode() != "NoSuchBucket"))
 }
 
 func (r *retrier) recordProgress() {
