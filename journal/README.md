@@ -125,6 +125,7 @@ A decision that the code no longer follows is marked here and at the top of its 
 - [zone-repair](decisions/zone-repair.md): The repair of a lost zone waits, and leaves room.
 - [maintenance](decisions/maintenance.md): The maintenance of a zone.
 - [feature-level](decisions/feature-level.md): One number says which commands every node understands.
+- [level-3](decisions/level-3.md): A build runs only beside the preceding release at its newest level.
 
 ### Clients and interfaces
 
