@@ -9,9 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // tryResume continues the staged snapshot of target from the store with sourceIndex, and returns the sender's error.
@@ -50,30 +47,4 @@ func TestSendersWithDifferentDamagedValuesCompleteOneSnapshot(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestSendersWithAdjacentDamagedBlocksCompleteOneSnapshot(t *testing.T) {
-	var failures []error
-	for blockIndex := range 4 {
-		synctest.Test(t, func(t *testing.T) {
-			p, target := newReplicaPair(t, 0, 170), startEngine(t, vfs.NewMem())
-			moveToFiles(t, p.engines[0])
-			p.write(20) // The merged blocks then have other bounds than the stored ones.
-			var damaged [2]position.Interval
-			for sourceIndex, engine := range p.engines {
-				index, err := engine.table.listSegments(allData)[0].file.LoadIndex()
-				require.NoError(t, err)
-				damaged[sourceIndex] = index.GetBounds(blockIndex + sourceIndex)
-				corruptBlockValues(t, engine, damaged[sourceIndex].Start)
-			}
-			require.Equal(t, damaged[0].End, damaged[1].Start)
-			err := p.tryResume(0, target)
-			for attempt := 1; attempt < 6 && err != nil; attempt++ {
-				require.ErrorIs(t, err, ErrCorrupt)
-				err = p.tryResume(attempt%2, target)
-			}
-			failures = append(failures, err)
-		})
-	}
-	knownissue.ExpectFailure(t, errors.Join(failures...))
 }

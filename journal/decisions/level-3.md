@@ -14,5 +14,6 @@ The lowest level is the supported one minus 1, not a constant, so that tests can
 | `TestDamagedReplicasOfBothBuildsRepairEachOther` | Its limit is 90 s again, not 8 minutes, since 0.4.0 serves patches |
 | `TestHistoryFailsAfterARestoreOfAnUnavailablePartitionWithAVoterOfTheLastRelease` | It requires the report, and was an expected failure. The defect remains between 0.3.0 and 0.4.0 |
 | The recovery of data of level 1, and its quarantine | All nodes stop before the upgrade. The refusal of a recovery beside 0.3.0 is deleted, because no node runs beside it |
+| The repair of damaged replicas by turns of resumed snapshots | Deleted with that code, and with its expected failure for adjacent blocks. Every peer now serves patches |
 
 **Left.** The branches that write level 1 are reached only by tests. Deleting them needs stored fixtures in place of that hook.

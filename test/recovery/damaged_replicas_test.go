@@ -289,19 +289,6 @@ func TestPartitionServesIntactKeysAfterConditionsReadTheDamageOfEveryReplica(t *
 	}
 }
 
-// The replicas leave service, and patch each other once they have reopened.
-func TestReplicasWithDifferentDamagedBlocksRepairEachOtherAtFeatureLevel1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClusterAtLevel1(t)
-		values := c.damageDifferentBlocks(damageOptions{})
-		c.detectDamageByCheck()
-		require.Equal(c, 3, c.countAlarms())
-		time.Sleep(30 * time.Second)
-		c.requireRepair(values, 3)
-		require.EqualValues(c, 1, c.FetchStatus().FeatureLevel)
-	})
-}
-
 // missWrites damages the same block on nodes 1 and 2, and makes node 3 miss writeCount writes that the logs then lack.
 func (c *recoveryCluster) missWrites(writeCount int) (values map[string][]byte) {
 	values = c.damageDifferentBlocks(damageOptions{damagesSameBlock: true, intactCount: 1, hasShortPurge: true})

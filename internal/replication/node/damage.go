@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -40,8 +39,6 @@ type damageState struct {
 	isRepairing           bool
 	// transferTick is the first tick at which a refusal may transfer the leadership.
 	transferTick uint64
-	// prefixTicks holds, by node ID, the first tick at which that node gets another snapshot up to the damage.
-	prefixTicks map[uint64]uint64
 	// storedState is nil, or the state that the store holds of a corrupt replica. A failed applier has a later, incomplete one.
 	storedState *statemachine.State
 }
@@ -54,10 +51,6 @@ type damageRepairer struct {
 
 // handleReadError takes an error that is not temporary.
 func (d damageRepairer) handleReadError(r *replica, cause error) {
-	if d.loop.config.Cluster.GetFeatureLevel() < feature.Level2 { // A peer of release 0.3.0 serves no patch.
-		d.loop.lifecycle.markCorrupt(r, cause)
-		return
-	}
 	r.damage.readErr = cause
 	d.startRepair(r)
 }
@@ -166,20 +159,12 @@ func (d damageRepairer) checkWrite(r *replica, request *pb.WriteRequest) error {
 	return nil
 }
 
-// checkSnapshot refuses a snapshot that would reach the damage. At feature level 1, it admits one attempt for each turn as the
-// leader: a peer of release 0.3.0 serves no patch, so the replicas can repair another only by resuming each other's snapshots.
-func (d damageRepairer) checkSnapshot(r *replica, recipientNodeID uint64) error {
-	state, environment := &r.damage, &d.loop.environment
-	switch {
-	case state.intervals.IsEmpty():
+// checkSnapshot refuses a snapshot that would reach the damage.
+func (d damageRepairer) checkSnapshot(r *replica) error {
+	if r.damage.intervals.IsEmpty() {
 		return nil
-	case environment.FeatureLevel >= feature.Level2 || environment.Tick < state.prefixTicks[recipientNodeID]:
-		return d.refuse(r, "the snapshot")
-	case state.prefixTicks == nil:
-		state.prefixTicks = map[uint64]uint64{}
 	}
-	state.prefixTicks[recipientNodeID] = environment.Tick + damagedTransferTicks
-	return nil
+	return d.refuse(r, "the snapshot")
 }
 
 // refuse returns the error of an operation that must read the damage of r. Another leader may be able to perform it.
