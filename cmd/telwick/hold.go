@@ -76,6 +76,9 @@ it until it exits 0. Repeating it changes nothing.`,
 			holds = append(holds, hold.Hold{Case: *caseID, Key: []byte(key)})
 		}
 		for _, prefix := range *prefixes {
+			if err := auditjob.CheckLiteralHold(ctx, store, textfile.Hold{Key: prefix, IsPrefix: true}); err != nil {
+				return fmt.Errorf("--prefix: %w", err)
+			}
 			holds = append(holds, hold.Hold{Case: *caseID, Key: []byte(prefix), IsPrefix: true})
 		}
 		for _, path := range *paths {
@@ -124,7 +127,11 @@ func readHoldsFile(command *cobra.Command, store *kvclient.Client, path, caseID 
 	holds := make([]hold.Hold, len(rows))
 	for i, row := range rows {
 		holds[i] = hold.Hold{Case: caseID, Key: []byte(row.Key), IsPrefix: row.IsPrefix}
-		if err := holds[i].Validate(); err != nil {
+		err := holds[i].Validate()
+		if err == nil {
+			err = auditjob.CheckLiteralHold(command.Context(), store, row)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.LineNumber, err)
 		}
 	}

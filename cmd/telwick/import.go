@@ -52,6 +52,7 @@ is stored as JSON, and a repeated key is refused.`,
 	command.Flags().StringVar(&options.KeySpec.Separator, "key-separator", textfile.DefaultKeySeparator, "`TEXT` that joins several key fields")
 	addDialectFlags(command, &options.Dialect)
 	command.Flags().BoolVar(&options.Dialect.AllowShortRows, "allow-short-rows", false, "CSV: read the cells that a row lacks at its end as empty")
+	command.Flags().BoolVar(&options.Dialect.KeepsDecoration, "keep-decoration", false, `CSV: read a row of dashes, and a last row whose key is "Total", as data`)
 	readModeFlags := addImportModeFlags(command, &options)
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false,
 		"import the intact files of an unfinished or damaged export or directory, and list what is missing")

@@ -39,6 +39,9 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 		if err := checkQuarantinedFile(file.Name(), options.Mode); err != nil {
 			return ImportResult{}, err
 		}
+		if textfile.IsUnfinishedName(filepath.Base(file.Name())) {
+			return ImportResult{}, job.NewInputError("the name is that of an unfinished transfer: complete it, or rename the file if it is whole")
+		}
 		if err := textfile.VerifyHadoopChecksums(ctx, file.Name()); err != nil {
 			return ImportResult{}, err
 		}
@@ -63,6 +66,9 @@ func identifyText(inputID string, options ImportOptions) inputIdentity {
 	dialect := options.Dialect
 	description := fmt.Sprintf("%s %q %d %q %q %t",
 		inputID, options.KeySpec.Separator, dialect.HeaderLine, dialect.Quoting, dialect.RepeatedHeaders, dialect.AllowShortRows)
+	if dialect.KeepsDecoration {
+		description += " with decoration"
+	}
 	return inputIdentity{id: inputID, describeRecords: func(*importState) string { return description }}
 }
 

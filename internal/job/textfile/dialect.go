@@ -9,7 +9,9 @@ type Dialect struct {
 	RepeatedHeaders RepeatedHeaders
 	// AllowShortRows reads the cells that a row lacks as empty.
 	AllowShortRows bool
-	// OnTitle, unless it is nil, is called for each line above the header that only its spaces mark as a title.
+	// KeepsDecoration reads a row of dashes, and a last row whose key is "Total", as data.
+	KeepsDecoration bool
+	// OnTitle, unless it is nil, is called for each line above the header that only its spaces mark as a title, and for a rule below it.
 	OnTitle func(lineNumber int, text string)
 	// OnTitleHold, unless it is nil, is called with each hold that such a line would have as a row.
 	OnTitleHold func(Hold)

@@ -12,12 +12,16 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// metadataName matches the files without rows that Spark, DynamoDB and file managers write.
+// metadataName matches the files without rows that Spark, DynamoDB, file managers and file systems write.
 var metadataName = regexp.MustCompile(
-	`^\.|\.crc$|^(_SUCCESS|_(started|committed)(_\w+)?|manifest-(files|summary)\.(json|md5|checksum)|__MACOSX|Thumbs\.db|desktop\.ini)$`)
+	`^\.|\.crc$|^(_SUCCESS|_(started|committed)(_\w+)?|manifest-(files|summary)\.(json|md5|checksum)|__MACOSX|Thumbs\.db|desktop\.ini|lost\+found)$`)
 
-// unfinishedName matches what Hadoop and Spark remove or rename once they have written everything.
-var unfinishedName = regexp.MustCompile(`^_temporary$|^\.spark-staging|\._COPYING_$`)
+// unfinishedName matches what Hadoop, Spark, browsers and transfer tools remove or rename once they have written everything.
+var unfinishedName = regexp.MustCompile(
+	`^_temporary$|^\.spark-staging|^\.azDownload-|\._COPYING_$|(?i:\.(part|partial|filepart|(cr|op)?download|gstmp))$`)
+
+// IsUnfinishedName reports whether name is that of a file which its writer has not completed.
+func IsUnfinishedName(name string) bool { return unfinishedName.MatchString(name) }
 
 // backupName matches the backup, autosave and lock files of editors, `sed -i` and `patch`. One group captures the original's name.
 var backupName = regexp.MustCompile(`(?i)^(?:#(.+)#|~\$(.+)|(.+?)(?:\.~\d+~|~|\.(?:bak|backup|old|orig|swp|tmp|save(?:\.\d+)?))|(.+\.\w+)-e)$`)
@@ -79,9 +83,9 @@ func (l *directoryListing) reportDefect(format string, arguments ...any) error {
 
 func (l *directoryListing) addEntry(filePath string, entry fs.DirEntry) error {
 	name := entry.Name()
-	isUnfinished, isMetadata := unfinishedName.MatchString(name), metadataName.MatchString(name)
+	isUnfinished, isMetadata := unfinishedName.MatchString(name), metadataName.MatchString(name) || isSparkLog(filePath)
 	if isUnfinished {
-		if err := l.reportDefect("%s shows that the job that writes the directory has not finished", filePath); err != nil {
+		if err := l.reportDefect("%s shows that the job or transfer that writes the directory has not finished", filePath); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package textfile
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,12 +29,15 @@ type manifestIndex struct {
 	closed map[string]string
 	// finished holds the directories with a marker of success.
 	finished map[string]bool
+	// streamed holds the directories with a log of Spark's streaming output.
+	streamed map[string]bool
 }
 
 // checkMetadata compares l.files with what their writer left beside them.
 func (l *directoryListing) checkMetadata(ctx context.Context) error {
 	index := &manifestIndex{
 		added: map[string]listedFile{}, removed: map[string]bool{}, rowCounts: map[string]*int64{}, closed: map[string]string{}, finished: map[string]bool{},
+		streamed: map[string]bool{},
 	}
 	slices.Sort(l.metadataPaths)
 	for _, metadataPath := range l.metadataPaths {
@@ -68,6 +72,8 @@ func (l *directoryListing) checkMetadata(ctx context.Context) error {
 func (l *directoryListing) readMetadata(metadataPath string, index *manifestIndex) error {
 	directory, name := path.Dir(metadataPath), path.Base(metadataPath)
 	switch {
+	case isSparkLog(metadataPath):
+		return l.readSparkLog(metadataPath, index)
 	case name == "_SUCCESS":
 		index.finished[directory] = true
 		return l.checkSuccessSummary(metadataPath)
@@ -111,14 +117,20 @@ func (l *directoryListing) reportMissingFile(filePath, metadataPath string) erro
 const maxManifestSize = 64 << 20
 
 // decodeDocuments returns the JSON documents that follow each other in the file at manifestPath.
-func decodeDocuments[Document commit | dynamoDBEntry](l *directoryListing, manifestPath string) (documents []Document, err error) {
+func decodeDocuments[Document commit | dynamoDBEntry | sparkLogEntry](l *directoryListing, manifestPath string) (documents []Document, err error) {
 	file, err := l.root.Open(manifestPath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	limited := &io.LimitedReader{R: file, N: maxManifestSize + 1}
-	for decoder := json.NewDecoder(limited); ; {
+	text := bufio.NewReader(limited)
+	if isSparkLog(manifestPath) {
+		if version, _ := text.ReadSlice('\n'); strings.TrimSpace(string(version)) != sparkLogVersion {
+			return nil, l.reportDefect("%s is damaged: it does not start with %q", manifestPath, sparkLogVersion)
+		}
+	}
+	for decoder := json.NewDecoder(text); ; {
 		var document Document
 		err := decoder.Decode(&document)
 		switch {
@@ -164,8 +176,9 @@ type listedFile struct{ path, manifestPath string }
 
 // dynamoDBEntry is a line of manifest-files.json, or all of manifest-summary.json.
 type dynamoDBEntry struct {
-	ItemCount *int64 `json:"itemCount"`
-	ObjectKey string `json:"dataFileS3Key"`
+	ItemCount  *int64 `json:"itemCount"`
+	ObjectKey  string `json:"dataFileS3Key"`
+	ExportType string `json:"exportType"`
 }
 
 func (l *directoryListing) readDynamoDBManifest(manifestPath string, index *manifestIndex) error {
@@ -185,6 +198,9 @@ func (l *directoryListing) readDynamoDBManifest(manifestPath string, index *mani
 		}
 	}
 	summaries, err := decodeDocuments[dynamoDBEntry](l, summaryPath)
+	if len(summaries) > 0 && summaries[0].ExportType == "INCREMENTAL_EXPORT" {
+		return fmt.Errorf("%s describes an incremental export, %s", summaryPath, changeRecordAdvice)
+	}
 	if len(summaries) > 0 && summaries[0].ItemCount != nil && *summaries[0].ItemCount != itemCount {
 		return l.reportDefect("%s states %d items, but %s lists %d", summaryPath, *summaries[0].ItemCount, manifestPath, itemCount)
 	}

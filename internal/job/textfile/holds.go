@@ -57,6 +57,11 @@ func ReadHolds(source io.Reader, dialect Dialect) ([]Hold, error) {
 		return nil, err
 	}
 	reader := &holdReader{memberPrefixes: header.encodeMemberPrefixes()}
+	for index, name := range header.names {
+		if !slices.Contains(columns, index) && findSimilarColumn(name) != "" {
+			reader.doubtfulColumns = append(reader.doubtfulColumns, index)
+		}
+	}
 	reader.table, err = newTable(text, header, tableLayout{keyColumns: columns, exactColumns: columns, isTyped: true}, dialect)
 	for err == nil {
 		err = reader.readHolds()
@@ -96,14 +101,22 @@ func findHoldsHeader(head []byte, dialect Dialect) (*header, error) {
 	for i, name := range found.names {
 		found.names[i] = cmp.Or(getHoldColumn(name), name)
 	}
-	for _, column := range holdColumns {
-		for _, name := range found.names {
-			if similarColumnNames[column].MatchString(punctuation.ReplaceAllString(name, "")) && !found.hasColumn(column) {
-				return nil, found.newError("column %q is ambiguous: name it %q if it lists holds, and otherwise remove that word", name, column)
-			}
+	for _, name := range found.names {
+		if column := findSimilarColumn(name); column != "" && !found.hasColumn(column) {
+			return nil, found.newError("column %q is ambiguous: name it %q if it lists holds, and otherwise remove that word", name, column)
 		}
 	}
 	return found, nil
+}
+
+// findSimilarColumn returns the column of holds that name resembles, or "".
+func findSimilarColumn(name string) string {
+	for _, column := range slices.Backward(holdColumns) {
+		if similarColumnNames[column].MatchString(punctuation.ReplaceAllString(name, "")) || slices.Contains(punctuation.Split(name, -1), column+"s") {
+			return column
+		}
+	}
+	return ""
 }
 
 // getHoldColumn returns the standard name of a column of holds, or "" for another column.
@@ -121,6 +134,8 @@ func getHoldColumn(name string) string {
 type holdReader struct {
 	*table
 	memberPrefixes []string
+	// doubtfulColumns resemble a column of holds that the header also has, and must be empty.
+	doubtfulColumns []int
 	// chunks grows without the copies of one large slice.
 	chunks      [][]Hold
 	holdCount   int
@@ -134,6 +149,12 @@ type holdReader struct {
 func (r *holdReader) readHolds() error {
 	if err := r.readRow(); err != nil {
 		return err
+	}
+	for _, index := range r.doubtfulColumns {
+		if index < len(r.cells) && strings.TrimSpace(r.cells[index]) != "" {
+			return r.newRowError("column %q is ambiguous: move %.80q to the column %[3]q if it is a hold, and otherwise remove %[3]q from the column's name",
+				r.header.originalNames[index], r.cells[index], findSimilarColumn(r.header.names[index]))
+		}
 	}
 	earlierCount, columns := r.holdCount, r.encodeOtherColumns()
 	for _, column := range holdColumns {

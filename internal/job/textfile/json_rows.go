@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -27,12 +28,24 @@ type jsonRows struct {
 	lineNumber   int
 	key          []byte
 	row          jsontext.Value
+	// changeMarkers is the result of listChangeMarkers.
+	changeMarkers []string
+	// strictErr is nil unless the row has a lone surrogate or a repeated name, which only its key may not have.
+	strictErr error
+	// hasRepeatedField is set by findField, if strictErr is.
+	hasRepeatedField bool
 }
 
+var (
+	strictOptions = []jsontext.Options{jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)}
+	// lenientOptions also admit invalid bytes, which readRow refuses itself.
+	lenientOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+)
+
 func newJSONRows(text io.Reader, keySpec KeySpec, pathColumns []PathColumn) *jsonRows {
-	rows := &jsonRows{keySpec: keySpec, pathColumns: pathColumns, recorder: &rowRecorder{source: text}}
+	rows := &jsonRows{keySpec: keySpec, pathColumns: pathColumns, recorder: &rowRecorder{source: text}, changeMarkers: listChangeMarkers(keySpec)}
 	rows.source.source = rows.recorder
-	rows.decoder = jsontext.NewDecoder(&rows.source)
+	rows.decoder = jsontext.NewDecoder(&rows.source, lenientOptions...)
 	return rows
 }
 
@@ -72,8 +85,18 @@ func (r *jsonRows) readRow() error {
 		return fmt.Errorf("expected a JSON object, but found %.40s", row)
 	}
 	r.row = append(r.row[:0], row...)
-	if err := r.row.Compact(); err != nil {
-		return err
+	if r.strictErr = r.row.Compact(strictOptions...); r.strictErr != nil {
+		if !utf8.Valid(row) {
+			return errors.New("the row has invalid UTF-8: save the file as UTF-8")
+		}
+		if err := r.row.Compact(lenientOptions...); err != nil {
+			return err
+		}
+	}
+	for _, marker := range r.changeMarkers {
+		if r.findField(r.row, marker) != nil {
+			return fmt.Errorf("the row has %q, so it describes a change, %s", marker, changeRecordAdvice)
+		}
 	}
 	for _, column := range r.pathColumns {
 		if r.findField(r.row, column.name) == nil {
@@ -99,7 +122,7 @@ func (r *jsonRows) readElement() (jsontext.Value, error) {
 }
 
 func (r *jsonRows) encodeKey() error {
-	r.key = r.key[:0]
+	r.key, r.hasRepeatedField = r.key[:0], false
 	for _, field := range r.keySpec.Fields {
 		value := r.findField(r.row, field)
 		part := r.decodeScalar(value)
@@ -113,6 +136,9 @@ func (r *jsonRows) encodeKey() error {
 		if value == nil {
 			return fmt.Errorf("the row has no key field %q: %.80s", field, r.row)
 		}
+		if r.strictErr != nil && (r.hasRepeatedField || !value.IsValid()) {
+			return fmt.Errorf("the key field %q has a duplicate name or a lone surrogate: %.80s", field, r.row)
+		}
 		if len(part) == 0 {
 			return fmt.Errorf("the key field %q is %.80s: expected a number or a non-empty string; a nested field is named as outer.inner", field, value)
 		}
@@ -124,16 +150,21 @@ func (r *jsonRows) encodeKey() error {
 // findField returns the member of object with the name path, else its only member with that name in
 // another letter case, else the nested member that the dots of path lead to, else nil.
 func (r *jsonRows) findField(object jsontext.Value, path string) (found jsontext.Value) {
+	var exact jsontext.Value
 	matchCount := 0
 	for name, value := range r.listMembers(object) {
-		if string(name) == path {
+		switch {
+		case string(name) == path && r.strictErr == nil:
 			return value
-		}
-		if strings.EqualFold(string(name), path) {
+		case string(name) == path:
+			r.hasRepeatedField, exact = r.hasRepeatedField || exact != nil, value
+		case strings.EqualFold(string(name), path):
 			found, matchCount = value, matchCount+1
 		}
 	}
-	if matchCount == 1 {
+	if exact != nil {
+		return exact
+	} else if matchCount == 1 {
 		return found
 	}
 	if outer, inner, ok := strings.Cut(path, "."); ok {
@@ -161,7 +192,7 @@ func (r *jsonRows) listMembers(object jsontext.Value) iter.Seq2[[]byte, jsontext
 		}
 		r.fieldSource = *bytes.NewBuffer(object)
 		decoder := &r.fieldDecoder
-		decoder.Reset(&r.fieldSource, jsontext.AllowDuplicateNames(true))
+		decoder.Reset(&r.fieldSource, lenientOptions...)
 		readValue := func() jsontext.Value {
 			value, _ := decoder.ReadValue()
 			end := int(decoder.InputOffset())
@@ -176,7 +207,7 @@ func (r *jsonRows) listMembers(object jsontext.Value) iter.Seq2[[]byte, jsontext
 	}
 }
 
-// unquote requires a valid JSON string.
+// unquote requires a JSON string, and replaces its lone surrogates.
 func unquote(quoted []byte) []byte {
 	text, _ := jsontext.AppendUnquote(nil, quoted)
 	return text

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/csv"
 	"errors"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
@@ -37,6 +38,8 @@ type table struct {
 	rowText []byte
 	// rowCount counts the rows since the last header or footer.
 	rowCount int
+	// totalLineNumber is 0 unless the last row reads as a total.
+	totalLineNumber int
 	quoteEvidence
 }
 
@@ -45,6 +48,9 @@ func newTable(text *textReader, header *header, layout tableLayout, dialect Dial
 		if err := header.checkTitle(layout, dialect); err != nil {
 			return nil, err
 		}
+	}
+	if hasInnerCarriageReturn(header.head[header.startOffset:header.endOffset], false) {
+		return nil, header.newError(carriageReturnRefusal)
 	}
 	if _, err := text.Discard(header.endOffset); err != nil {
 		return nil, err
@@ -70,7 +76,9 @@ func (h *header) checkDistinctColumns(columns []int) error {
 func (t *table) readRow() (err error) {
 	for {
 		t.cells, err = t.parser.Read()
-		if err != nil {
+		if errors.Is(err, io.EOF) && t.totalLineNumber != 0 {
+			return newLineError(t.totalLineNumber, "the last row reads as a total: "+decorationAdvice)
+		} else if err != nil {
 			return t.describeParseError(err)
 		}
 		t.rowText = trimEmptyLines(t.source.takeUntil(t.parser.InputOffset()))
@@ -79,6 +87,10 @@ func (t *table) readRow() (err error) {
 		switch {
 		case cellCount == 0 && !t.hasQuotedSpace():
 			continue
+		case t.mayHideRow():
+			err = t.newRowError(carriageReturnRefusal)
+		case t.isRuleRow(cellCount):
+			err = t.skipRuleRow()
 		case t.isHeaderRow(cellCount):
 			err = t.checkRepeatedHeader(cellCount)
 		case t.isOtherHeaderRow():
@@ -87,6 +99,7 @@ func (t *table) readRow() (err error) {
 			err = t.checkFooter()
 		default:
 			t.rowCount++
+			t.recordTotalRow()
 			return cmp.Or(t.checkQuotes(), t.resolveEscapes(), t.checkCellCount(cellCount))
 		}
 		if err != nil {
@@ -127,6 +140,32 @@ func (t *table) restoreCarriageReturns() {
 		}
 		t.cells[i] = restored.String()
 	}
+}
+
+const carriageReturnRefusal = "a carriage return is inside the line, but other lines end with a line feed: " +
+	"use one kind of line end, or quote the cell that contains it. To import the text output of a database, pass --quoting escaped"
+
+// mayHideRow reports a carriage return that may be the end of a line. A database's text output writes one as data.
+func (t *table) mayHideRow() bool {
+	hasOrdinaryQuotes := t.dialect.Quoting.hasOrdinaryQuotes()
+	return (t.layout.isTyped || !hasOrdinaryQuotes) && hasInnerCarriageReturn(t.rowText, hasOrdinaryQuotes)
+}
+
+// hasInnerCarriageReturn reports one between other text, which is outside quotes unless ignoresQuotes is true.
+func hasInnerCarriageReturn(line []byte, ignoresQuotes bool) bool {
+	if line = bytes.TrimSpace(line); bytes.IndexByte(line, '\r') < 0 {
+		return false
+	} else if ignoresQuotes {
+		return bytes.IndexByte(bytes.Trim(line, "\"\r\t "), '\r') >= 0
+	}
+	isQuoted := false
+	for text := range bytes.SplitSeq(line, []byte(`"`)) {
+		if !isQuoted && bytes.IndexByte(text, '\r') >= 0 {
+			return true
+		}
+		isQuoted = !isQuoted
+	}
+	return false
 }
 
 // hasQuotedSpace reports whether the row, whose cells are all white space, encloses some of that in quotes.
