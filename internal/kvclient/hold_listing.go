@@ -162,6 +162,9 @@ func (c *Client) fetchHoldPage(ctx context.Context, query HoldQuery, part positi
 		e.routeToPins(ctx, request.CutId, part.Start)
 	}
 	response, err := e.run(ctx)
+	if err == nil && query.Cut == "" {
+		err = c.observeWatermark(e.watermark)
+	}
 	if err != nil {
 		return page, err
 	}

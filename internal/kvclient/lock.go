@@ -50,6 +50,17 @@ func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNex
 	return err
 }
 
+// ListKnownPartitions returns the bounds of the cached routes that overlap intervals, and of the gaps between those, in order.
+func (c *Client) ListKnownPartitions(intervals *position.Set) (partitions []position.Interval) {
+	for _, interval := range intervals.Intervals() {
+		for part := range c.divideByRoute(interval) {
+			_, bounds := c.table.LocateInterval(part.Start)
+			partitions = append(partitions, bounds)
+		}
+	}
+	return slices.Compact(partitions)
+}
+
 // ReleaseLock marks the held lock of generation as finished, wherever interval has it.
 func (c *Client) ReleaseLock(ctx context.Context, interval position.Interval, generation uint64) error {
 	locks, _, err := c.FetchLocks(ctx, interval)

@@ -1,6 +1,6 @@
 # A destination that knows its owner
 
-> **Partly superseded** by [job-record](job-record.md). The lock remains. The job's record replaces the staging directory of the checkpoint.
+> **Partly superseded** by [job-record](job-record.md). The lock remains, and now has [every head of the source](../bugs/copy-undoes-writes-that-its-source-lost.md). The job's record replaces the staging directory of the checkpoint.
 
 ## Problem
 

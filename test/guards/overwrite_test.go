@@ -2,7 +2,6 @@ package guards
 
 import (
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,9 +40,8 @@ func TestDryRunReportsACopyInTheOtherDirection(t *testing.T) {
 	source, destination := startCluster(t, 1), startCluster(t, 1)
 	source.putValue(t, []string{"key"}, "value")
 	source.startCommand(t, makeFollowArguments(t, destination)...)
-	testcluster.WaitUntil(t, "a dry run reports the refusal", func() bool {
-		return strings.Contains(destination.runCommand(t, 0, "copy", "--to", source.getEndpoints(), "--dry-run", "--overwrite"), "is copying the destination to the source")
-	})
+	testcluster.WaitUntil(t, "the pass has copied the key", func() bool { return destination.countValues(t)["value"] == 1 })
+	require.Contains(t, destination.runCommand(t, 0, "copy", "--to", source.getEndpoints(), "--dry-run", "--overwrite"), "is copying the destination to the source")
 }
 
 func TestEverySegmentRefusesAConflictingLockInAnotherSegment(t *testing.T) {
@@ -66,9 +64,7 @@ func TestEverySegmentRefusesAConflictingLockInAnotherSegment(t *testing.T) {
 		require.Equal(t, map[string]int{"source": 1}, destination.countValues(t))
 	})
 	t.Run("reverse direction", func(t *testing.T) {
-		// The check omits partitions that exceed its timeout, so only a dry run can be repeated until they answer.
-		testcluster.WaitUntil(t, "a dry run reports the refusal", func() bool {
-			return strings.Contains(destination.runCommand(t, 0, append(makeArguments(source), "--dry-run")...), "is copying the destination to the source")
-		})
+		require.Contains(t, destination.runCommand(t, 2, makeArguments(source)...), "is copying the destination to the source")
+		require.Contains(t, destination.runCommand(t, 0, append(makeArguments(source), "--dry-run")...), "is copying the destination to the source")
 	})
 }

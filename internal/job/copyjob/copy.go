@@ -56,9 +56,6 @@ func Copy(ctx context.Context, source, destination *kvclient.Client, options Cop
 	if err != nil {
 		return writejob.WriteCounts{}, err
 	}
-	if err := checkSourceLocks(ctx, source, c.destinationID, options); err != nil {
-		return writejob.WriteCounts{}, err
-	}
 	checkpoint, err := readCopyCheckpoint(c.scan, c.destinationID, options)
 	if err != nil {
 		return writejob.WriteCounts{}, err
@@ -100,11 +97,8 @@ func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options
 	c.reconciler.Forecast.Report()
 	counts := c.reconciler.GetCounts()
 	plan := writejob.WriteCounts{Written: counts.Created + counts.Changed, Skipped: counts.Unchanged}
-	err = checkSourceLocks(ctx, source, c.destinationID, options)
-	if err == nil {
-		c.identifyJob(writejob.ChooseIdentity(options.JobID, ""), 0)
-		err = c.record.Inspect(ctx)
-	}
+	c.identifyJob(writejob.ChooseIdentity(options.JobID, ""), 0)
+	err = c.record.Inspect(ctx)
 	if err == nil {
 		_, err = c.newDestinationLock(&lockState{}, options).inspect(ctx)
 	}

@@ -139,6 +139,11 @@ func (f *follower) applyPage(ctx context.Context, changes *kvclient.Page) error 
 	for _, key := range deletedKeys {
 		mutations = append(mutations, kvclient.Mutation{Key: key, Delete: true})
 	}
+	if len(mutations) > 0 || listsAllKeys {
+		if err := f.reconciler.PrepareWrite(ctx, changes.Interval); err != nil {
+			return err
+		}
+	}
 	for chunk := range slices.Chunk(mutations, kvclient.MaxBatchMutations) {
 		if err := f.writeMutations(ctx, chunk); err != nil {
 			return err

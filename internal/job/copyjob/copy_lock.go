@@ -22,8 +22,7 @@ const (
 	directionAdvice = "check that --endpoints is the source and --to the destination"
 	overwriteAdvice = directionAdvice + "; --overwrite replaces what the destination has"
 	// generationJitter separates the generations that two processes derive from the same locks.
-	generationJitter   = 1 << 32
-	sourceCheckTimeout = 2 * time.Second
+	generationJitter = 1 << 32
 )
 
 // lockState is the part of a checkpoint that identifies its copy in the destination.
@@ -40,14 +39,15 @@ type lockState struct {
 
 // destinationLock takes and checks the lock of one process of a copy. The controller releases it.
 type destinationLock struct {
-	source  *kvclient.Client
-	cluster *kvclient.Client
-	record  *writejob.Record
-	state   *lockState
-	options CopyOptions
+	source        *kvclient.Client
+	cluster       *kvclient.Client
+	record        *writejob.Record
+	state         *lockState
+	options       CopyOptions
+	destinationID string
 	// held describes the lock of this process, without bounds. Its generation is 0 before the first attempt.
 	held *pb.WriteLock
-	// replaced holds, for each attempt until one succeeds, the locks of others that it may have replaced.
+	// replaced holds, for each attempt until one succeeds, the locks that it may have replaced, except those that the copy held.
 	replaced [][]*pb.WriteLock
 	// isAdopted is true from the takeover of a copy without its checkpoint until the acquisition.
 	isAdopted bool
@@ -57,7 +57,7 @@ func (c *copier) newDestinationLock(state *lockState, options CopyOptions) *dest
 	held := &pb.WriteLock{
 		State: pb.LockState_LOCK_STATE_HELD, JobName: cmp.Or(options.JobName, options.JobID, "copy"), SourceClusterId: c.scan.Checkpoint.ClusterID,
 	}
-	return &destinationLock{source: c.source, cluster: c.destination, record: c.record, state: state, options: options, held: held}
+	return &destinationLock{source: c.source, cluster: c.destination, record: c.record, state: state, options: options, destinationID: c.destinationID, held: held}
 }
 
 func (l *destinationLock) isOwn(lock *pb.WriteLock) bool {
@@ -66,6 +66,9 @@ func (l *destinationLock) isOwn(lock *pb.WriteLock) bool {
 
 // inspect returns the present locks, or the reason why the copy may not replace them. It changes nothing in the cluster.
 func (l *destinationLock) inspect(ctx context.Context) ([]*pb.WriteLock, error) {
+	if err := l.checkSourceLocks(ctx); err != nil {
+		return nil, err
+	}
 	locks, isReadOnly, err := l.cluster.FetchLocks(ctx, l.options.Segment.Interval())
 	if err != nil {
 		return nil, fmt.Errorf("destination: %w", err)
@@ -102,9 +105,21 @@ func (l *destinationLock) adoptPredecessor(locks []*pb.WriteLock) {
 	case l.state.CopyID != previous.CopyId:
 	case previous.HasVerifiedLock: // The checkpoint may be from before that.
 		l.state.AssumedEmpty = nil
-	case l.isAdopted: // The intervals that await their second check are unknown.
-		l.state.AssumedEmpty = position.NewSet(l.listForeignIntervals(locks)...).Complement(l.options.Segment.Interval()).Intervals()
+	case l.isAdopted: // The locks show which intervals await their second check.
+		unchecked := &position.Set{}
+		for _, lock := range locks {
+			if l.isOwn(lock) && !lock.MayHaveRecords {
+				unchecked.Add(lock.Interval())
+			}
+		}
+		l.state.AssumedEmpty = unchecked.Intervals()
 	}
+}
+
+// isVerified reports whether a takeover keeps SegmentState.HasVerifiedLock.
+func (l *destinationLock) isVerified() bool {
+	previous := l.record.GetUnfinishedState()
+	return previous.GetHasVerifiedLock() && previous.CopyId == l.state.CopyID && len(l.state.AssumedEmpty) == 0
 }
 
 func (l *destinationLock) checkReplaceable(ctx context.Context, locks []*pb.WriteLock, isReadOnly bool) error {
@@ -217,10 +232,12 @@ func (l *destinationLock) chooseGeneration(locks []*pb.WriteLock) {
 
 // acquire replaces the result of inspect with the chosen generation. It returns ErrConditionFailed if a lock has changed since.
 func (l *destinationLock) acquire(ctx context.Context, locks []*pb.WriteLock, seen *watermark.Set) error {
-	l.replaced = append(l.replaced, slices.DeleteFunc(slices.Clone(locks), l.isOwn))
+	l.replaced = append(l.replaced, slices.DeleteFunc(slices.Clone(locks), func(lock *pb.WriteLock) bool { return l.isOwn(lock) && lock.IsHeld() }))
+	assumedEmpty := position.NewSet(l.state.AssumedEmpty...)
+	markChecked := func(held *pb.WriteLock) { held.MayHaveRecords = !assumedEmpty.Overlaps(held.Interval()) }
 	// The first lock decides between two copies that start together.
 	for _, part := range [][]*pb.WriteLock{locks[:1], locks[1:]} {
-		if err := l.cluster.ReplaceLocks(ctx, part, func(lock *pb.WriteLock) *pb.WriteLock { return l.newHeldLock(lock, seen) }); err != nil {
+		if err := l.replaceLocks(ctx, part, seen, markChecked); err != nil {
 			return fmt.Errorf("lock the destination: %w", err)
 		}
 	}
@@ -283,31 +300,5 @@ func (l *destinationLock) prepareRelease(ctx context.Context, seen *watermark.Se
 		return err
 	}
 	l.held.Generation++
-	return l.cluster.ReplaceLocks(ctx, locks, func(lock *pb.WriteLock) *pb.WriteLock {
-		next := l.newHeldLock(lock, seen)
-		next.CutOver = cutOver
-		return next
-	})
-}
-
-// checkSourceLocks refuses to copy a source back to the cluster that an unfinished copy fills it from.
-func checkSourceLocks(ctx context.Context, source *kvclient.Client, destinationID string, options CopyOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
-	defer cancel()
-	var locks []*pb.WriteLock
-	own := options.Segment.Interval()
-	for _, interval := range append([]position.Interval{own}, position.NewSet(own).Complement(position.All()).Intervals()...) {
-		fetched, _, _ := source.FetchLocks(ctx, interval) // The pass itself waits for the partitions that do not answer in time.
-		locks = append(locks, fetched...)
-	}
-	locks = slices.DeleteFunc(locks, func(lock *pb.WriteLock) bool { return !lock.IsHeld() })
-	for _, lock := range locks {
-		if lock.SourceClusterId == destinationID {
-			return job.NewInputError("the job %q is copying the destination to the source: %s", lock.JobName, directionAdvice)
-		}
-	}
-	if len(locks) > 0 {
-		job.PrintNotice(options.Progress, "the source is the destination of the unfinished job %q, so it may lack records", locks[0].JobName)
-	}
-	return nil
+	return l.replaceLocks(ctx, locks, seen, func(held *pb.WriteLock) { held.CutOver = cutOver })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/job"
@@ -19,8 +20,11 @@ import (
 const sourceRollbackAdvice = "The source may lack records that the destination has. Restore them, run `telwick cluster unlock` on the destination, " +
 	"and then start a copy with a new --checkpoint and --overwrite."
 
-// copyRun is one process of a copy. It takes a new generation of the lock whenever a recovery of the
-// destination makes it repeat an interval, so that no request from before can apply.
+// minStableDuration is the duration of a generation after which the count of repairs starts again.
+const minStableDuration = 10 * time.Minute
+
+// copyRun is one process of a copy. It takes a new generation of the lock after a recovery of the
+// destination, or a write with an unknown outcome, so that no request from before can apply.
 type copyRun struct {
 	*copier
 	checkpoint                        *copyCheckpoint
@@ -37,13 +41,17 @@ type copyRun struct {
 
 // run leaves the destination locked if it fails before the record has its finish.
 func (r *copyRun) run(ctx context.Context) error {
-	for range writejob.MaxRepairCount {
+	for repairCount := 0; repairCount < writejob.MaxRepairCount; repairCount++ {
 		if err := r.lockDestination(ctx); r.canRepair(err) {
 			continue // The count of deletions has found a recovery, possibly in another segment's part of a partition.
 		} else if err != nil {
 			return err
 		}
+		startTime := time.Now()
 		err, saveErr := job.RunWithCheckpoints(ctx, r.runGeneration, func() error { return r.save(ctx) })
+		if time.Since(startTime) > minStableDuration {
+			repairCount = 0
+		}
 		if saveErr != nil {
 			return saveErr
 		}
@@ -61,13 +69,13 @@ func (r *copyRun) run(ctx context.Context) error {
 			return cmp.Or(saveErr, err)
 		}
 	}
-	return fmt.Errorf("the destination was recovered, or the cut-over aborted, %d times during this run", writejob.MaxRepairCount)
+	return fmt.Errorf("the destination was recovered, a write had an unknown outcome, or the cut-over was aborted, %d times in a row", writejob.MaxRepairCount)
 }
 
 // canRepair reports whether the process may go on after err under a new generation. Unlike an import, a copy
 // may take over a record that has forgotten it, because the lock shows any successor.
 func (r *copyRun) canRepair(err error) bool {
-	return r.destinationMonitor.IsRecovery(err) || errors.Is(err, writejob.ErrForgotten)
+	return r.destinationMonitor.IsRecovery(err) || errors.Is(err, writejob.ErrForgotten) || writejob.NeedsNewAuthority(err)
 }
 
 // lockDestination returns with the lock held, and with a checkpoint that repeats what the destination has lost.
@@ -115,6 +123,11 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.record.Inspect(ctx); err != nil {
 		return err
 	}
+	// The lock's history is replaced by that of the monitor, which must therefore have every partition, and no loss.
+	r.sourceMonitor.MarkUsed(r.options.Segment.Interval())
+	if err := r.sourceMonitor.Check(ctx); err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
 	lost, err := r.destinationMonitor.TakeRollbacks(ctx)
 	if err != nil {
 		return fmt.Errorf("destination: %w", err)
@@ -140,6 +153,9 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.planDeletions(ctx, isUnguarded); err != nil {
 		return err
 	}
+	if err := r.checkpoint.file.CheckWritable(); err != nil {
+		return err
+	}
 	if needsGeneration {
 		r.lock.chooseGeneration(locks)
 	}
@@ -151,7 +167,7 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 
 // takeOver saves the checkpoint too, so that it has the copy's ID before any partition does.
 func (r *copyRun) takeOver(ctx context.Context) (err error) {
-	state := &pb.SegmentState{CopyId: r.lock.held.CopyId, LockGeneration: r.lock.held.Generation}
+	state := &pb.SegmentState{CopyId: r.lock.held.CopyId, LockGeneration: r.lock.held.Generation, HasVerifiedLock: r.lock.isVerified()}
 	if r.checkpoint.Generation, err = r.record.TakeOver(ctx, state, r.budget); err != nil {
 		return err
 	}
@@ -191,9 +207,11 @@ func (r *copyRun) planDeletions(ctx context.Context, isUnguarded bool) error {
 
 // runGeneration returns nil once the destination has everything, and is unlocked.
 func (r *copyRun) runGeneration(ctx context.Context) error {
-	stopStoring := r.startStoringSourceHistory(ctx)
+	history := newHistoryWriter(r.lock, r.sourceMonitor)
+	for _, reconciler := range r.listReconcilers() {
+		reconciler.PrepareWrite = history.storeHistory
+	}
 	cutOver, err := r.copyRecords(ctx)
-	stopStoring()
 	if err != nil {
 		return err
 	}
@@ -212,7 +230,6 @@ func (r *copyRun) copyRecords(ctx context.Context) (*pb.CutOver, error) {
 	if err := holds.addMissing(ctx); err != nil {
 		return nil, err
 	}
-	r.sourceMonitor.MarkUsed(r.options.Segment.Interval()) // Earlier runs have read the rest.
 	return nil, r.sourceMonitor.Check(ctx)
 }
 

@@ -1,16 +1,18 @@
 package copyjob
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
@@ -19,72 +21,160 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// encodeSourceHistory returns WriteLock.SourceWatermarks for the lock of interval.
-func (l *destinationLock) encodeSourceHistory(seen *watermark.Set, interval position.Interval) []byte {
-	clipped := seen.Clip(interval)
-	encoded, _ := json.Marshal(clipped) // Every set has a JSON form.
-	if len(encoded) > pb.MaxLockWatermarksSize {
-		encoded, _ = json.Marshal(clipped.Summarize())
+const (
+	// maxLockHeadCount keeps a lock small, and far below pb.MaxLockWatermarksSize unless its bounds have long keys.
+	maxLockHeadCount = 128
+	// truncatedHeadCount is the number of heads that release 0.4.0 has kept if not all fitted into one lock.
+	truncatedHeadCount = 256
+)
+
+// historyPart is what a copy has seen of the source in one interval, as WriteLock.SourceWatermarks.
+type historyPart struct {
+	interval position.Interval
+	encoded  []byte
+}
+
+// divideHistory returns the parts of seen that overlap needed. They lie within interval, and each fits into one lock.
+// A boundary is chosen by its hash, so that most stay in place when the source splits.
+func divideHistory(seen *watermark.Set, interval position.Interval, needed *position.Set) ([]historyPart, error) {
+	if !needed.Overlaps(interval) {
+		return nil, nil
 	}
-	if len(encoded) > pb.MaxLockWatermarksSize {
-		job.PrintNotice(l.options.Progress, "the next copy cannot notice if the source loses writes in the interval %s", archive.FormatInterval(interval))
+	clipped := seen.Clip(interval)
+	heads := clipped.ListHeads()
+	innerHeads := slices.DeleteFunc(heads, func(head watermark.SeenHead) bool { return !interval.Start.Less(head.Interval.Start) })
+	if len(innerHeads) < maxLockHeadCount {
+		encoded, err := json.Marshal(clipped)
+		if err != nil || len(encoded) <= pb.MaxLockWatermarksSize {
+			return []historyPart{{interval, encoded}}, err
+		} else if len(innerHeads) == 0 {
+			return nil, fmt.Errorf("the history of the source in the interval %s has %d bytes, and a lock holds %d",
+				archive.FormatInterval(interval), len(encoded), pb.MaxLockWatermarksSize)
+		}
+	}
+	boundary := slices.MinFunc(innerHeads, func(a, b watermark.SeenHead) int {
+		return cmp.Compare(xxh3.Hash(a.Interval.Start.Encode()), xxh3.Hash(b.Interval.Start.Encode()))
+	}).Interval.Start
+	left, leftErr := divideHistory(&clipped, position.Interval{Start: interval.Start, End: boundary}, needed)
+	right, rightErr := divideHistory(&clipped, position.Interval{Start: boundary, End: interval.End}, needed)
+	return append(left, right...), cmp.Or(leftErr, rightErr)
+}
+
+// replaceLocks is kvclient.Client.ReplaceLocks with the lock of this process and the history seen. complete may change each new lock.
+func (l *destinationLock) replaceLocks(ctx context.Context, locks []*pb.WriteLock, seen *watermark.Set, complete func(*pb.WriteLock)) error {
+	var expected []*pb.WriteLock
+	histories, all := map[position.Interval][]byte{}, position.NewSet(position.All())
+	for _, lock := range locks {
+		parts, err := divideHistory(seen, lock.Interval(), all)
+		if err != nil {
+			return err
+		}
+		for _, part := range parts {
+			expected, histories[part.interval] = append(expected, lock.WithInterval(part.interval)), part.encoded
+		}
+	}
+	return l.cluster.ReplaceLocks(ctx, expected, func(replaced *pb.WriteLock) *pb.WriteLock {
+		held := l.held.WithInterval(replaced.Interval())
+		held.SourceWatermarks = histories[replaced.Interval()]
+		complete(held)
+		return held
+	})
+}
+
+// historyWriter stores what a copy has seen of the source in its held lock, under one generation. So the destination shows
+// every write of the source that it has, whichever checkpoint a successor resumes. It is safe for concurrent use.
+type historyWriter struct {
+	lock    *destinationLock
+	monitor *continuity.Monitor
+
+	mutex sync.Mutex
+	// next collects the callers that share the next commit. It is nil without any.
+	next *historyCommit
+
+	// commitLock orders the commits, and guards their results and storedDigests.
+	commitLock    chanlock.Lock
+	storedDigests map[position.Interval]uint64
+}
+
+type historyCommit struct {
+	intervals position.Set
+	isDone    bool
+	err       error
+}
+
+func newHistoryWriter(lock *destinationLock, monitor *continuity.Monitor) *historyWriter {
+	return &historyWriter{lock: lock, monitor: monitor, commitLock: chanlock.New(), storedDigests: map[position.Interval]uint64{}}
+}
+
+// storeHistory must follow a read of the source in intervals, and precede the writes that result from it.
+func (w *historyWriter) storeHistory(ctx context.Context, intervals ...position.Interval) error {
+	if len(intervals) == 0 {
 		return nil
 	}
-	return encoded
-}
-
-// newHeldLock returns the lock of this process for the interval of replaced. seen is what it knows of the source.
-func (l *destinationLock) newHeldLock(replaced *pb.WriteLock, seen *watermark.Set) *pb.WriteLock {
-	held := l.held.WithInterval(replaced.Interval())
-	held.SourceWatermarks = l.encodeSourceHistory(seen, replaced.Interval())
-	return held
-}
-
-// storeSourceHistory updates the held lock, from which a successor without the checkpoint learns what the copy has seen of the source.
-func (l *destinationLock) storeSourceHistory(ctx context.Context, seen *watermark.Set) error {
-	locks, err := l.check(ctx)
-	if err != nil {
+	w.mutex.Lock()
+	w.next = cmp.Or(w.next, &historyCommit{})
+	commit := w.next
+	for _, interval := range intervals {
+		commit.intervals.Add(interval)
+	}
+	w.mutex.Unlock()
+	if err := w.commitLock.LockContext(ctx); err != nil {
 		return err
 	}
-	outdated := slices.DeleteFunc(locks, func(lock *pb.WriteLock) bool {
-		return !lock.IsHeld() || bytes.Equal(lock.SourceWatermarks, l.encodeSourceHistory(seen, lock.Interval()))
-	})
-	return l.cluster.ReplaceLocks(ctx, outdated, func(lock *pb.WriteLock) *pb.WriteLock { return l.newHeldLock(lock, seen) })
+	defer w.commitLock.Unlock()
+	if !commit.isDone {
+		w.mutex.Lock()
+		w.next = nil
+		w.mutex.Unlock()
+		commit.isDone, commit.err = true, w.commitIntervals(ctx, &commit.intervals)
+	}
+	return commit.err
 }
 
-// startStoringSourceHistory calls storeSourceHistory periodically in a named job, until stop returns.
-func (r *copyRun) startStoringSourceHistory(ctx context.Context) (stop func()) {
-	if r.options.JobID == "" {
-		return func() {}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() {
-		for delay := minCheckInterval; wakeup.Sleep(ctx, delay) == nil; {
-			startTime := time.Now()
-			_ = r.lock.storeSourceHistory(ctx, r.sourceMonitor.Summarize()) // The copy's own requests find a lost lock or an outage.
-			delay = max(minCheckInterval, checkIntervalFactor*time.Since(startTime))
+func (w *historyWriter) commitIntervals(ctx context.Context, needed *position.Set) error {
+	var outdated []*pb.WriteLock
+	digests := map[position.Interval]uint64{}
+	for _, partition := range w.lock.cluster.ListKnownPartitions(needed) {
+		interval := partition.Intersect(w.lock.options.Segment.Interval())
+		parts, err := divideHistory(w.monitor.SummarizeInterval(interval), interval, needed)
+		if err != nil {
+			return err
 		}
-	})
-	return func() {
-		cancel()
-		running.Wait()
+		for _, part := range parts {
+			if digest := xxh3.Hash(part.encoded); digest != w.storedDigests[part.interval] {
+				held := w.lock.held.WithInterval(part.interval)
+				held.SourceWatermarks, held.MayHaveRecords = part.encoded, true
+				outdated, digests[part.interval] = append(outdated, held), digest
+			}
+		}
 	}
+	if err := w.lock.cluster.ReplaceLocks(ctx, outdated, func(held *pb.WriteLock) *pb.WriteLock { return held }); err != nil {
+		return fmt.Errorf("store the history of the source: %w", err)
+	}
+	maps.Copy(w.storedDigests, digests)
+	return nil
 }
 
-// checkSourceHistory refuses a source that has lost writes since the finished copy of lock, or since
-// the predecessor whose checkpoint this process lacks. The destination may hold the only copy of them.
+// checkSourceHistory fails if the source has lost writes since the finished copy of lock, or since any
+// earlier process of this copy. The destination may hold the only copy of them.
 func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.WriteLock) error {
-	isOfEarlierCopy := l.isFinishedCopyOfSource(lock) || (l.isAdopted && l.isOwn(lock))
-	if l.options.Overwrite || !isOfEarlierCopy || len(lock.SourceWatermarks) == 0 {
+	// The --overwrite of a resumed copy was given before its own writes.
+	isResumed := l.isOwn(lock) && !l.isAdopted
+	if !isResumed && (l.options.Overwrite || (!l.isOwn(lock) && !l.isFinishedCopyOfSource(lock))) {
 		return nil
 	}
 	var seen watermark.Set
-	if err := json.Unmarshal(lock.SourceWatermarks, &seen); err != nil {
-		return job.NewInputError("the destination's record of the last copy is unreadable: %v; %s", err, overwriteAdvice)
+	if len(lock.SourceWatermarks) > 0 {
+		if err := json.Unmarshal(lock.SourceWatermarks, &seen); err != nil {
+			return job.NewInputError("the destination's record of the last copy is unreadable: %v; %s", err, overwriteAdvice)
+		}
 	}
-	err := continuity.CheckOnce(ctx, l.source, continuity.Options{Interval: lock.Interval(), Saved: &seen})
-	if _, isRollback := errors.AsType[*continuity.RollbackError](err); isRollback {
+	if !isResumed && (len(lock.SourceWatermarks) == 0 || isTruncated(&seen, lock.Interval())) {
+		return job.NewInputError("the last copy has not recorded every partition of the source in the interval %s, so a loss of writes there "+
+			"cannot be ruled out: if the source was neither recovered nor restored since, pass --overwrite once", archive.FormatInterval(lock.Interval()))
+	}
+	err := continuity.CheckOnce(ctx, l.source, continuity.Options{Interval: lock.Interval(), Saved: &seen, Advice: sourceRollbackAdvice})
+	if _, isRollback := errors.AsType[*continuity.RollbackError](err); isRollback && !isResumed {
 		return job.NewInputError("the source was recovered or restored since the last copy, so only the destination may have some of its writes, "+
 			"as in the interval %s: export the destination, and then pass --overwrite once", archive.FormatInterval(lock.Interval()))
 	}
@@ -92,4 +182,13 @@ func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.Write
 		return fmt.Errorf("source: %w", err)
 	}
 	return nil
+}
+
+// isTruncated reports whether release 0.4.0 has dropped heads of interval from seen.
+func isTruncated(seen *watermark.Set, interval position.Interval) bool {
+	heads, covered := seen.ListHeads(), &position.Set{}
+	for _, head := range heads {
+		covered.Add(head.Interval)
+	}
+	return len(heads) == truncatedHeadCount && !covered.Covers(interval)
 }

@@ -107,7 +107,7 @@ func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutat
 			deleteCount++
 		}
 	}
-	failures, err := w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
+	failures, err := w.send(len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
 	if kvclient.IsHeld(err) {
 		return w.recordHeld(ctx, mutations, failures)
 	}
@@ -123,7 +123,7 @@ func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval 
 	if w.IsIfAbsent {
 		options = append(options, kvclient.IfAbsent())
 	}
-	failures, err := w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
+	failures, err := w.send(run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
 	if !kvclient.IsHeld(err) {
 		return err
 	}
@@ -135,15 +135,12 @@ func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval 
 }
 
 // send calls write, which sends size bytes, once the window admits it. With kvclient.ErrHeld, it counts the refused mutations as applied.
-func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) (failures []kvclient.Failure, err error) {
+func (w *BatchWriter) send(putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) (failures []kvclient.Failure, err error) {
 	if size == 0 {
 		return nil, nil
 	}
 	err = w.window.send(size, func() error {
 		result, err := write()
-		for attemptCount := 1; attemptCount < maxWriteAttempts && canRepeatWrite(err) && ctx.Err() == nil; attemptCount++ {
-			result, err = write()
-		}
 		if failures = result.Failures; err == nil || kvclient.IsHeld(err) {
 			w.written.Add(int64(putCount - result.SkippedCount))
 			w.deleted.Add(int64(deleteCount))
@@ -154,12 +151,9 @@ func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 	return failures, err
 }
 
-// maxWriteAttempts bounds the calls for one write, each of which the client retries itself.
-const maxWriteAttempts = 10
-
-// canRepeatWrite reports whether the client gave up before its timeout, because the partition could
-// no longer deduplicate the request, or a hold has refused its retry. A job's writes are idempotent.
-func canRepeatWrite(err error) bool {
+// NeedsNewAuthority reports whether the client gave a write up before its timeout, because the partition could not deduplicate
+// it, or a hold has refused its retry. An earlier attempt may still apply, so the job may go on only under a new lock generation or grant.
+func NeedsNewAuthority(err error) bool {
 	return errors.Is(err, kvclient.ErrOutcomeUnknown) && (errors.Is(err, kvclient.ErrUnavailable) || errors.Is(err, kvclient.ErrHeld)) && !errors.Is(err, context.DeadlineExceeded)
 }
 

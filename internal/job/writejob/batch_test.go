@@ -15,21 +15,23 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
-func TestWriteIsRepeatedOnlyAfterAnEarlyUnknownOutcome(t *testing.T) {
+func TestOnlyAnEarlyUnknownOutcomeNeedsNewAuthorityAndNoWriteIsRepeated(t *testing.T) {
 	expired := errors.Join(kvclient.ErrOutcomeUnknown, kvclient.ErrUnavailable)
-	for firstErr, isRepeated := range map[error]bool{
+	for firstErr, isEarly := range map[error]bool{
+		errors.Join(kvclient.ErrOutcomeUnknown, kvclient.ErrHeld): true,
 		expired: true,
 		errors.Join(expired, context.DeadlineExceeded):                       false,
 		errors.Join(kvclient.ErrOutcomeUnknown, &continuity.RollbackError{}): false,
 		kvclient.ErrPermissionDenied:                                         false,
 	} {
 		writer, nextErr := NewBatchWriter(nil, nil), firstErr
-		_, err := writer.send(t.Context(), 1, 0, 1, func() (result kvclient.BatchResult, err error) {
+		_, err := writer.send(1, 0, 1, func() (result kvclient.BatchResult, err error) {
 			err, nextErr = nextErr, nil
 			return result, err
 		})
-		assert.Equal(t, isRepeated, err == nil, firstErr)
-		assert.Equal(t, isRepeated, writer.GetCounts().Written == 1, firstErr)
+		assert.Equal(t, firstErr, err)
+		assert.Zero(t, writer.GetCounts().Written, firstErr)
+		assert.Equal(t, isEarly, NeedsNewAuthority(err), firstErr)
 	}
 }
 

@@ -123,6 +123,19 @@ func (f *CheckpointFile) getTemporaryPrefix() string {
 	return fmt.Sprintf(".telwick-owner-%016x-", xxh3.HashString(filepath.Base(f.Path)))
 }
 
+// CheckWritable must precede a takeover, so that a process which cannot save leaves a running one alone. It creates the directory.
+func (f *CheckpointFile) CheckWritable() error {
+	if f.Path == "" {
+		return nil
+	}
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(f.Path)); err != nil {
+		return f.describeWriteError(err)
+	}
+	temporaryPath, err := f.writeTemporaryFile([]byte{'\n'})
+	defer os.Remove(temporaryPath)
+	return f.describeWriteError(err)
+}
+
 // Prepare must follow a takeover. It removes the temporary files of earlier processes, so that one which was
 // suspended before its rename fails. That includes the directory by which a process of release 0.3.0 owns the file.
 func (f *CheckpointFile) Prepare() error {

@@ -52,6 +52,8 @@ type Reconciler struct {
 	Deletions *DeletionBudget
 	// DeletionLimiter, unless it is nil, paces those deletions for a writer without a limiter.
 	DeletionLimiter *ratelimit.Limiter
+	// PrepareWrite, unless it is nil, precedes the first write of each WriteRun.
+	PrepareWrite func(context.Context, ...position.Interval) error
 
 	created, changed, unchanged, kept, extra atomic.Int64
 }
@@ -114,25 +116,38 @@ func (r *Reconciler) WriteRun(ctx context.Context, run *kvclient.Run, interval p
 	if err := existing.FillRecords(ctx); err != nil {
 		return err
 	}
+	prepareWrite := sync.OnceValue(func() error {
+		if r.PrepareWrite == nil {
+			return nil
+		}
+		return r.PrepareWrite(ctx, interval)
+	})
+	var err error
 	if len(existing.Records) == 0 && !r.IsDryRun {
 		r.created.Add(int64(run.RecordCount()))
-		return r.Writer.WriteRun(ctx, run, interval)
+	} else {
+		run, err = r.compareRun(ctx, blocks, existing, prepareWrite)
 	}
-	differing, err := r.compareRun(ctx, blocks, existing)
+	if err == nil && run.RecordCount() > 0 {
+		err = prepareWrite()
+	}
 	if err != nil {
 		return err
 	}
-	return r.Writer.WriteRun(ctx, differing, interval)
+	return r.Writer.WriteRun(ctx, run, interval)
 }
 
 // compareRun returns the records of blocks that must be written, and deletes the extra keys.
-func (r *Reconciler) compareRun(ctx context.Context, blocks []byte, existing job.Cursor) (*kvclient.Run, error) {
+func (r *Reconciler) compareRun(ctx context.Context, blocks []byte, existing job.Cursor, prepareWrite func() error) (*kvclient.Run, error) {
 	differing, extra := new(kvclient.Run), &deletionBatch{Batch: r.Writer.NewBatch(0)}
 	digest := make([]byte, 0, page.ValueDigestSize)
 	source := job.NewBlockCursor(blocks)
 	var differingRows []*page.Row
 	err := job.MergeCursors(ctx, source, existing, func(row, existingRow *page.Row) error {
 		if row == nil {
+			if err := prepareWrite(); err != nil {
+				return err
+			}
 			return r.addExtraKey(ctx, extra, existingRow)
 		}
 		isEqual := existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, row.Value), existingRow.Value)

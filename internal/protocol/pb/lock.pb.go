@@ -95,12 +95,14 @@ type WriteLock struct {
 	Generation      uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	JobName         string `protobuf:"bytes,6,opt,name=job_name,json=jobName,proto3" json:"job_name,omitempty"`
 	SourceClusterId string `protobuf:"bytes,7,opt,name=source_cluster_id,json=sourceClusterId,proto3" json:"source_cluster_id,omitempty"`
-	// What a finished copy has seen of its source: empty, or the JSON of a watermark.Set. Nodes do not read it.
+	// What the copy has seen of its source: empty, or the JSON of a watermark.Set. Nodes do not read it.
 	SourceWatermarks []byte `protobuf:"bytes,8,opt,name=source_watermarks,json=sourceWatermarks,proto3" json:"source_watermarks,omitempty"`
 	// Only a finished following copy has one. Nodes do not read it.
-	CutOver       *CutOver `protobuf:"bytes,9,opt,name=cut_over,json=cutOver,proto3" json:"cut_over,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOver *CutOver `protobuf:"bytes,9,opt,name=cut_over,json=cutOver,proto3" json:"cut_over,omitempty"`
+	// The acquisition has not relied on an empty interval, so a successor need not check that. Nodes do not read it.
+	MayHaveRecords bool `protobuf:"varint,10,opt,name=may_have_records,json=mayHaveRecords,proto3" json:"may_have_records,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteLock) Reset() {
@@ -194,6 +196,13 @@ func (x *WriteLock) GetCutOver() *CutOver {
 		return x.CutOver
 	}
 	return nil
+}
+
+func (x *WriteLock) GetMayHaveRecords() bool {
+	if x != nil {
+		return x.MayHaveRecords
+	}
+	return false
 }
 
 // CutOver identifies the version counters of the read-only source in [start, end), the segment of the copy.
@@ -368,7 +377,7 @@ var File_internal_protocol_pb_lock_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_lock_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/pb/lock.proto\x12\x10telwick.internal\"\xc9\x02\n" +
+	"\x1finternal/protocol/pb/lock.proto\x12\x10telwick.internal\"\xf3\x02\n" +
 	"\tWriteLock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x121\n" +
@@ -380,7 +389,9 @@ const file_internal_protocol_pb_lock_proto_rawDesc = "" +
 	"\bjob_name\x18\x06 \x01(\tR\ajobName\x12*\n" +
 	"\x11source_cluster_id\x18\a \x01(\tR\x0fsourceClusterId\x12+\n" +
 	"\x11source_watermarks\x18\b \x01(\fR\x10sourceWatermarks\x124\n" +
-	"\bcut_over\x18\t \x01(\v2\x19.telwick.internal.CutOverR\acutOver\"X\n" +
+	"\bcut_over\x18\t \x01(\v2\x19.telwick.internal.CutOverR\acutOver\x12(\n" +
+	"\x10may_have_records\x18\n" +
+	" \x01(\bR\x0emayHaveRecords\"X\n" +
 	"\aCutOver\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
