@@ -168,7 +168,15 @@ func newHoldListCommand() *cobra.Command {
 	var cutID string
 	command.Flags().Var((*cutIDValue)(&cutID), "cut", "list the holds of the cut with this `ID`")
 	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
-		holds := store.ListHolds(ctx, kvclient.HoldQuery{Interval: position.All(), Case: *caseID, Cut: cutID})
+		query := kvclient.HoldQuery{Interval: position.All(), Case: *caseID, Cut: cutID}
+		if cutID != "" {
+			cut, err := store.GetCut(ctx, cutID)
+			if err != nil {
+				return err
+			}
+			query.Interval = cut.Interval
+		}
+		holds := store.ListHolds(ctx, query)
 		if *isJSON {
 			return printHoldsAsJSON(command.OutOrStdout(), holds)
 		}

@@ -94,6 +94,8 @@ type auditor struct {
 	holds   *HoldIndex
 	options AuditOptions
 	meter   *progress.Meter
+	// readable is the range of the cut, or the whole order.
+	readable position.Interval
 	// checksVersions is set if the baseline's versions are those of cluster.
 	checksVersions bool
 
@@ -117,7 +119,7 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		return nil, fmt.Errorf("holds: %w", err)
 	}
 	options.Baseline = options.Baseline.Focus(options.Segment.Interval())
-	a := &auditor{cluster: cluster, holds: NewHoldIndex(holds), options: options, output: bufio.NewWriter(output)}
+	a := &auditor{cluster: cluster, holds: NewHoldIndex(holds), options: options, readable: position.All(), output: bufio.NewWriter(output)}
 	if options.Baseline == nil && options.CheckValues {
 		return nil, job.NewInputError("--check-values needs --baseline, which supplies the expected values")
 	}
@@ -144,7 +146,7 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		}
 	}
 	if err == nil && options.CutID != "" {
-		err = report.addCut(ctx, cluster, options.CutID)
+		err = a.selectCut(ctx, report)
 	}
 	if err == nil {
 		a.checksVersions = options.CheckValues && options.Baseline.ClusterID == report.ClusterID

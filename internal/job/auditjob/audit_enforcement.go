@@ -2,16 +2,15 @@ package auditjob
 
 import (
 	"context"
+	"fmt"
 	"slices"
-	"time"
 
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/position"
 )
-
-// surveyTimeout bounds the search for any hold in the partitions that the audit does not otherwise need.
-const surveyTimeout = 2 * time.Second
 
 // isEnforceable is false for a prefix without a whole tag.
 func (h *Hold) isEnforceable() bool {
@@ -24,7 +23,7 @@ func (h *Hold) getInterval() position.Interval {
 
 // checkEnforcement marks the listed holds of the segment that some partition does not enforce, under any case, and prints them if they are findings.
 func (a *auditor) checkEnforcement(ctx context.Context, report *AuditReport) error {
-	own := a.options.Segment.Interval()
+	own := a.options.Segment.Interval().Intersect(a.readable)
 	var prefixes []*Hold
 	var prefixIntervals []position.Interval
 	for _, listed := range a.holds.prefixes {
@@ -59,10 +58,17 @@ func (a *auditor) checkEnforcement(ctx context.Context, report *AuditReport) err
 			report.NotEnforcedCount++
 		}
 	}
-	if a.options.RequireEnforced != nil {
+	switch {
+	case a.options.RequireEnforced != nil:
 		report.RequireEnforced = *a.options.RequireEnforced
-	} else {
-		report.RequireEnforced = hasSeenHold || (a.options.Baseline != nil && a.options.Baseline.CountHolds() > 0) || (report.NotEnforcedCount > 0 && a.hasAnyHold(ctx))
+	case hasSeenHold || (a.options.Baseline != nil && a.options.Baseline.CountHolds() > 0):
+		report.RequireEnforced = true
+	case report.NotEnforcedCount > 0:
+		var err error
+		if report.RequireEnforced, err = a.hasAnyHold(ctx); err != nil {
+			return fmt.Errorf("%d listed holds are not enforced, which is a finding if the cluster has any hold; "+
+				"--require-enforced decides that without the other partitions: %w", report.NotEnforcedCount, err)
+		}
 	}
 	for i, listed := range a.holds.InFileOrder {
 		if listed.isUnenforced && report.RequireEnforced {
@@ -72,12 +78,24 @@ func (a *auditor) checkEnforcement(ctx context.Context, report *AuditReport) err
 	return a.output.Flush()
 }
 
-// hasAnyHold is false if a partition does not answer before one with a hold has.
-func (a *auditor) hasAnyHold(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
+func (a *auditor) hasAnyHold(ctx context.Context) (bool, error) {
 	for _, err := range a.cluster.ListHolds(ctx, kvclient.HoldQuery{Interval: position.All()}) {
-		return err == nil
+		return err == nil, err
 	}
-	return false
+	return false, nil
+}
+
+// selectCut refuses a listed hold that the cut does not wholly contain. A prefix without a whole tag is checked by its reads.
+func (a *auditor) selectCut(ctx context.Context, report *AuditReport) error {
+	cut, err := a.cluster.GetCut(ctx, a.options.CutID)
+	if err != nil {
+		return fmt.Errorf("--cut: %w", err)
+	}
+	for _, listed := range a.holds.InFileOrder {
+		if interval := listed.getInterval(); listed.isEnforceable() && interval.Intersect(cut.Interval) != interval {
+			return job.NewInputError("holds: line %d: %q is outside the range of cut %s", listed.GetLineNumber(), listed.GetKey(), cut.ID)
+		}
+	}
+	a.readable, report.Cut = cut.Interval, &archive.Cut{ID: cut.ID, Time: cut.Time.UTC()}
+	return nil
 }

@@ -3,7 +3,6 @@ package auditjob
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job/archive"
-	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const reportFormatVersion = 1
@@ -118,16 +116,6 @@ func newAuditReport(holdsSHA256 string, holds *HoldIndex, options AuditOptions) 
 		report.Baseline = &BaselineReport{export.Store.String(), export.ManifestSHA256, export.ClusterID, export.StartTime, export.EndTime}
 	}
 	return report
-}
-
-// addCut records the cut with id, or fails if it is lost.
-func (r *AuditReport) addCut(ctx context.Context, cluster *kvclient.Client, id string) error {
-	cut, err := cluster.GetCut(ctx, id)
-	if err != nil {
-		return fmt.Errorf("--cut: %w", err)
-	}
-	r.Cut = &archive.Cut{ID: cut.ID, Time: cut.Time.UTC()}
-	return nil
 }
 
 // CountFindings returns the number of lines that the audit printed.
