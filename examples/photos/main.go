@@ -31,17 +31,25 @@ func main() {
 func runCommand(ctx context.Context, command string, arguments []string) error {
 	flags := flag.NewFlagSet(command, flag.ExitOnError)
 	endpoints := flags.String("endpoints", cmp.Or(os.Getenv("TELWICK_ENDPOINTS"), "127.0.0.1:7400"), "the nodes' addresses, separated by commas")
+	certsDirectory := flags.String("certs-dir", os.Getenv("TELWICK_CERTS_DIR"), "the directory of the client's certificates (default no TLS)")
 	userCount := flags.Int("users", 100, "load, workload: the number of users")
 	photoCount := flags.Int("photos", 50, "load: the photos of each user")
 	rate := flags.Float64("rate", 0, "workload: actions a second (default 300); backfill: records a second (default no limit)")
-	schema := flags.Int("schema", 1, "backfill: the schema to which it raises every photo")
+	schema := flags.Int("schema", 1, "backfill: the schema to which it raises every photo; workload: the schema of its uploads")
 	user := flags.String("user", "u0", "list: the user")
 	until := flags.Int64("until", maxTime, "list: the latest time, in Unix milliseconds")
 	_ = flags.Parse(arguments) // It exits on an error.
 	if flags.NArg() > 0 || *userCount < 1 || *rate < 0 || *until < 0 || *until > maxTime {
 		return errors.New(usage + "; -users must be positive, -rate not negative, and -until of up to 13 digits")
 	}
-	store, err := client.New(client.Config{Endpoints: strings.Split(*endpoints, ",")})
+	config := client.Config{Endpoints: strings.Split(*endpoints, ",")}
+	if *certsDirectory != "" {
+		var err error
+		if config.TLS, err = client.LoadTLS(*certsDirectory); err != nil {
+			return err
+		}
+	}
+	store, err := client.New(config)
 	if err != nil {
 		return err
 	}
@@ -53,7 +61,7 @@ func runCommand(ctx context.Context, command string, arguments []string) error {
 	case "workload":
 		interruption, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		return library{store}.runWorkload(ctx, interruption.Done(), *userCount, cmp.Or(*rate, 300))
+		return library{store}.runWorkload(ctx, interruption.Done(), *userCount, *schema, cmp.Or(*rate, 300))
 	case "backfill":
 		job := &backfill{store: store, schema: *schema}
 		err := job.run(ctx, *rate)

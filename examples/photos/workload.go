@@ -53,7 +53,7 @@ func (l library) loadUsers(ctx context.Context, userCount, photoCount int) error
 }
 
 // runWorkload starts actionRate actions of users a second, until stop is closed or one fails.
-func (l library) runWorkload(ctx context.Context, stop <-chan struct{}, userCount int, actionRate float64) error {
+func (l library) runWorkload(ctx context.Context, stop <-chan struct{}, userCount, schema int, actionRate float64) error {
 	actions, ctx := errgroup.WithContext(ctx)
 	actions.SetLimit(maxConcurrentActions)
 	for startTime := time.Now(); ; {
@@ -64,14 +64,14 @@ func (l library) runWorkload(ctx context.Context, stop <-chan struct{}, userCoun
 		case <-ctx.Done():
 			return actions.Wait()
 		case <-time.After(time.Until(startTime)):
-			actions.Go(func() error { return l.performAction(ctx, formatUser(rand.N(userCount))) })
+			actions.Go(func() error { return l.performAction(ctx, formatUser(rand.N(userCount)), schema) })
 		}
 	}
 }
 
 // performAction lists photos and makes one random change. Once that is acknowledged, it prints the
 // action, the key, the photo's revision and the latency of the change in microseconds.
-func (l library) performAction(ctx context.Context, user string) error {
+func (l library) performAction(ctx context.Context, user string, schema int) error {
 	photos, err := l.listPhotos(ctx, user, firstTime+rand.Int64N(timeSpan), listingSize)
 	if err != nil {
 		return err
@@ -80,6 +80,7 @@ func (l library) performAction(ctx context.Context, user string) error {
 	var key []byte
 	var revision int
 	uploaded, startTime := generatePhoto(user), time.Now()
+	uploaded.Schema = schema
 	switch choice := rand.N(20); {
 	case choice == 0:
 		login := generateID()
@@ -94,8 +95,8 @@ func (l library) performAction(ctx context.Context, user string) error {
 		action, key = "edit", p.formatKey()
 		revision, err = l.editPhoto(ctx, p, generateAlbum(), generateSize())
 	}
-	if errors.Is(err, client.ErrNotFound) {
-		return nil // Another action has deleted the photo.
+	if errors.Is(err, client.ErrNotFound) || (errors.Is(err, client.ErrHeld) && !errors.Is(err, client.ErrOutcomeUnknown)) {
+		return nil // Another action has deleted the photo, or it is under a legal hold.
 	} else if err != nil {
 		return fmt.Errorf("%s %s: %w", action, key, err)
 	}

@@ -86,3 +86,15 @@ def test_backfill_guide_keeps_concurrent_edits(client: telwick.Client, cluster: 
         b"{u1}/photo/1": {"title": "edited", "schema": 2},
         b"{u2}/photo/1": {"title": "harbour", "schema": 2},
     }
+
+
+def test_backfill_guide_finishes_beside_a_hold(binary: Path, client: telwick.Client, cluster: Cluster) -> None:
+    program = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/backfill.md").read_text(), re.DOTALL)[0]
+    client.write_batch({f"{{held{user}}}/photo/1": "{}" for user in range(3000)})
+    held_key = next(record.key for record in client.scan())
+    run_command(binary, "hold", "add", "--case", "17", "--key", held_key.decode(), "--endpoints", cluster.peer_addresses[0])
+    try:
+        exec(program.replace('"127.0.0.1:7500"', repr(cluster.endpoints)), {})
+        assert [record.key for record in client.scan() if "schema" not in json.loads(record.value)] == [held_key]
+    finally:
+        run_command(binary, "hold", "remove", "--case", "17", "--endpoints", cluster.peer_addresses[0])
