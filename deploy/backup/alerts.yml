@@ -41,7 +41,7 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "The task {{ $labels.task }} exited with {{ $value }}. Run journalctl -u telwick-backup@{{ $labels.task }} on {{ $labels.instance }}."
+          summary: "The task {{ $labels.task }} exited with {{ $value }}. Run journalctl -u 'telwick-backup?{{ $labels.task }}.service' on {{ $labels.instance }}."
 
       - alert: TelwickBackupTaskOverdue
         expr: time() - telwick_backup_task_timestamp_seconds{task="drill"} > 8 * 86400 or time() - telwick_backup_task_timestamp_seconds{task!="drill"} > 2 * 86400

@@ -84,7 +84,8 @@ func TestBackupRunbook(t *testing.T) {
 			drill.PutRecords(t, jobtest.RecordMap{"{released}/1": "of an earlier drill"})
 			drill.Run(t, 0, "hold", "add", "--case", "-released since", "--prefix", "{released}")
 			host := newRunbookHost(t, root, source, drill)
-			host.start(t, blocks[0][1]).WaitForExit(t, 0)
+			host.start(t, blocks[0][1]+blocks[1][1]).WaitForExit(t, 0)
+			source.Run(t, 0, "hold", "remove", "--case", "2031-17")
 			jobtest.AssertSameRecords(t, records, drill.ReadRecords(t))
 			first := listBackups(t, root)[0]
 			assert.Contains(t, host.readMetrics(t), fmt.Sprintf("telwick_backup_state_timestamp_seconds{kind=\"full\"} %d\n", first.EndTime.Unix()))
@@ -94,7 +95,7 @@ func TestBackupRunbook(t *testing.T) {
 			host.settings += "before_mistake=" + archive.FormatTime(jobtest.WaitForState(t, getChangesLocation(first.Path))) + "\n"
 			follower.Interrupt(t)
 			source.PutRecords(t, jobtest.RecordMap{"{u42}/photo/1": "mistake"})
-			for _, block := range blocks[1:] {
+			for _, block := range blocks[2:] {
 				host.start(t, block[1]).WaitForExit(t, 0)
 			}
 			jobtest.AssertSameRecords(t, records, source.ReadRecords(t))
