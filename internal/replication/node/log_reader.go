@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/raftlog"
 )
 
 const (
@@ -144,11 +146,16 @@ func (r *logReader) startRead(read *logRead, tick uint64) {
 	r.runningCount++
 	r.executor.spawn(func() {
 		entries, err := prepared.Run()
-		if err != nil {
+		failure, isInArchive := errors.AsType[*raftlog.ArchiveError](err)
+		if err != nil && !isInArchive {
 			r.executor.fail(fmt.Errorf("read the Raft log: %w", err))
 			return
 		}
-		r.executor.post(func(*loop) {
+		r.executor.post(func(l *loop) {
+			if isInArchive {
+				l.config.Logger.Warn("archived log entries are discarded; a follower that needs them gets a snapshot", "error", err)
+				l.config.Log.DiscardUnreadable(failure)
+			}
 			read.isRunning = false
 			if !request.IsBackground {
 				r.finishRead(read, entries)

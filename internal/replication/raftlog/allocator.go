@@ -128,7 +128,7 @@ func (a *allocator) freeArchived() (err error) {
 	for err == nil && len(a.archived) > 0 && a.archived[0].sequence <= a.freedSequence.Load() {
 		oldest := a.archived[0]
 		a.archived, err = a.archived[1:], oldest.file.Close()
-		if err == nil && a.spareSize+oldest.capacity > a.maxSpareSize {
+		if err == nil && (oldest.isUnreadable || a.spareSize+oldest.capacity > a.maxSpareSize) {
 			// A file that cannot be removed stays a spare, so that it expires.
 			if err = a.removeSpare(oldest.sequence); err == nil {
 				a.wakeups.Notify()
@@ -160,6 +160,7 @@ func (a *allocator) removeSpare(sequence uint64) error {
 	return nil
 }
 
+// prepareRequested removes the spare file after a failure, because its cached pages may then differ from the disk.
 func (a *allocator) prepareRequested() error {
 	if a.request == nil {
 		return nil
@@ -173,10 +174,15 @@ func (a *allocator) prepareRequested() error {
 	}
 	next, err := a.files.createFile(a.files.getPath(fileSequence, spareSuffix), a.request.sequence, a.request.capacity)
 	if err != nil {
-		return err
+		if removeErr := a.removeSpare(fileSequence); removeErr != nil {
+			return errors.Join(err, removeErr)
+		}
 	}
 	if len(a.spares) > 0 {
 		a.dropFirstSpare()
+	}
+	if err != nil {
+		return err
 	}
 	a.request = nil
 	a.prepared <- next

@@ -66,10 +66,38 @@ func (l *Log) getArchiveAddress(index int) int64 {
 	return l.archivedFiles[index].startAddress
 }
 
-// trimArchive frees the archived files that are expired, exceed Options.MaxArchivedFiles, or end before neededAddress.
+// ArchiveError is a failed read of an archived file. It never matches ErrCorrupt, because no restart needs that file.
+type ArchiveError struct {
+	file  *logFile
+	cause error
+}
+
+func (e *ArchiveError) Error() string { return "read the archive: " + e.cause.Error() }
+
+// DiscardUnreadable discards the archived entries up to the end of the file that failed. Reads may be
+// in progress, so the next reclamation removes those files.
+func (l *Log) DiscardUnreadable(failure *ArchiveError) {
+	if index := slices.Index(l.archivedFiles, failure.file); index >= 0 {
+		failure.file.isUnreadable = true
+		l.discardEntriesBefore(l.getArchiveAddress(index + 1))
+	}
+}
+
+func (l *Log) discardEntriesBefore(address int64) {
+	for _, group := range l.groups {
+		group.discardFirst(group.countBefore(address))
+	}
+}
+
+// trimArchive frees the archived files that are expired, exceed Options.MaxArchivedFiles, end before neededAddress, or do not follow the last unreadable one.
 func (l *Log) trimArchive(neededAddress int64) {
 	expiredSequence, _ := l.expiry.getSequences()
 	count := max(len(l.archivedFiles)-l.maxArchivedFiles, 0)
+	for index, file := range l.archivedFiles {
+		if file.isUnreadable {
+			count = max(count, index+1)
+		}
+	}
 	for count < len(l.archivedFiles) && (l.archivedFiles[count].sequence <= expiredSequence || l.getArchiveAddress(count+1) <= neededAddress) {
 		count++
 	}
@@ -77,9 +105,7 @@ func (l *Log) trimArchive(neededAddress int64) {
 	if count == 0 {
 		return
 	}
-	for _, group := range l.groups {
-		group.discardFirst(group.countBefore(l.getArchiveAddress(count)))
-	}
+	l.discardEntriesBefore(l.getArchiveAddress(count))
 	l.allocator.freeThrough(l.archivedFiles[count-1].sequence)
 	l.archivedFiles = slices.Delete(l.archivedFiles, 0, count)
 }

@@ -38,6 +38,8 @@ type logFile struct {
 	createdSize int64
 	// startAddress is the address of the file's first byte.
 	startAddress int64
+	// isUnreadable is true for an archived file after a failed read.
+	isUnreadable bool
 }
 
 func closeFiles(logFiles []*logFile) (err error) {
@@ -111,7 +113,8 @@ func (s *logFile) initialize() error {
 	if err != nil {
 		return err
 	}
-	offset := info.Size()
+	// After a failed write, XFS reports a size that it has not stored. Only a write of the last block makes capacity durable.
+	offset := min(info.Size(), s.capacity-blockSize)
 	zeros := make([]byte, max(min(s.capacity-offset, zeroFillChunkSize), 0))
 	for ; offset < s.capacity; offset += zeroFillChunkSize {
 		if _, err := s.file.WriteAt(zeros[:min(s.capacity-offset, zeroFillChunkSize)], offset); err != nil {

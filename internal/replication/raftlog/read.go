@@ -23,6 +23,8 @@ type Read struct {
 	group      *Group
 	firstIndex uint64
 	size       int64
+	// storedBaseIndex is the last entry in the archive.
+	storedBaseIndex uint64
 	// stored locates the first entries, and cached holds the rest.
 	stored []storedEntry
 	cached []*raftpb.Entry
@@ -38,7 +40,7 @@ type storedEntry struct {
 // PrepareRead returns a read of the entries in [low, high) that fit in about maxSize bytes, and at
 // least one. The read is empty if the log lacks the entry low. It does no I/O.
 func (g *Group) PrepareRead(low, high, maxSize uint64) *Read {
-	read := &Read{group: g, firstIndex: low}
+	read := &Read{group: g, firstIndex: low, storedBaseIndex: g.GetStoredBaseIndex()}
 	for index := low; index > g.baseIndex && index < min(high, g.getLastIndex()+1); index++ {
 		l := g.locations[index-g.baseIndex-1]
 		size := read.size + int64(l.size) + entryEncodingOverhead
@@ -64,7 +66,7 @@ func (r *Read) GetMemorySize() int64 {
 }
 
 // Run returns the entries as they were at PrepareRead. The log must not be reclaimed or closed
-// between that call and the end of this one.
+// between that call and the end of this one. An error in the archive is an *ArchiveError.
 func (r *Read) Run() ([]*raftpb.Entry, error) {
 	entries := make([]*raftpb.Entry, 0, len(r.stored)+len(r.cached))
 	buffer := spanBuffers.Get().(*[maxSpanSize]byte)
@@ -72,7 +74,11 @@ func (r *Read) Run() ([]*raftpb.Entry, error) {
 	for len(entries) < len(r.stored) {
 		var err error
 		if entries, err = r.readSpan(entries, buffer[:]); err != nil {
-			return nil, fmt.Errorf("read entry %d of partition %d: %w", r.firstIndex+uint64(len(entries)), r.group.id.PartitionID, err)
+			index := r.firstIndex + uint64(len(entries))
+			if index <= r.storedBaseIndex {
+				err = &ArchiveError{file: r.stored[len(entries)].logFile, cause: err}
+			}
+			return nil, fmt.Errorf("read entry %d of partition %d: %w", index, r.group.id.PartitionID, err)
 		}
 	}
 	entries = append(entries, r.cached...)

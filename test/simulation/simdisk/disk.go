@@ -2,7 +2,7 @@
 //
 // Unlike vfs.MemFS, it keeps unsynced writes unsynced when a process is killed, so a later power loss
 // still drops them. A failed sync marks its pages clean: they stay readable, no later sync stores
-// them, and they are lost when they leave the cache.
+// them, and they are lost when they leave the cache. As on XFS, a file's stored size grows only with a stored page.
 package simdisk
 
 import (

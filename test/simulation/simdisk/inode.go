@@ -55,7 +55,6 @@ func (n *inode) sync() {
 		n.versions = []entries{n.getEntries()}
 		return
 	}
-	n.stored = extendWithZeros(n.stored, len(n.cached))
 	n.writeBack(func() bool { return true })
 }
 
