@@ -61,6 +61,8 @@ type retryState struct {
 	// lockGeneration and grant are those of the Writer.
 	lockGeneration uint64
 	grant          *Grant
+	// lastPartitionID is that of the last attempt under grant.
+	lastPartitionID uint64
 	// deferAfter, unless zero, is the time after which repeated failures give errDeferred.
 	deferAfter time.Time
 	// partRoute is the last route of a part of a divided write, or nil.

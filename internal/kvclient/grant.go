@@ -4,10 +4,13 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -27,9 +30,25 @@ type Grant struct {
 type partitionGrant struct {
 	// renewalLock lets concurrent writes share one renewal.
 	renewalLock chanlock.Lock
-	// token is 0 until one is confirmed.
-	token atomic.Uint64
+	// token is nil until one is confirmed.
+	token atomic.Pointer[grantToken]
+	// unknownCount counts the writes that have ended with an unknown outcome, and revokedCount those that can no longer apply.
+	unknownCount, revokedCount atomic.Uint64
 }
+
+type grantToken struct {
+	value    uint64
+	interval position.Interval
+	// receiptTime follows the issue.
+	receiptTime time.Time
+}
+
+const (
+	// grantRenewalAge leaves a write the other half of the lifetime to reach its leader's log.
+	grantRenewalAge = pb.GrantLifetime / 2
+	// maxGrantAge allows for a leader's clock that is 1% slower.
+	maxGrantAge = pb.GrantLifetime + pb.GrantLifetime/100
+)
 
 // NewGrant returns a grant without tokens. scope identifies the segment. confirm must fail unless processID still holds it.
 func (c *Client) NewGrant(scope, processID uint64, confirm func(context.Context) error) *Grant {
@@ -53,7 +72,7 @@ func (g *Grant) Open(ctx context.Context, interval position.Interval) error {
 	for part := range g.client.divideByRoute(interval) {
 		requests.Go(func() error {
 			return Writer{Client: g.client}.writeToEachOwner(requestCtx, part, g.newRequest, func(request *pb.WriteRequest, response *pb.WriteResponse) {
-				tokens.Store(request.PartitionId, response.GrantToken)
+				tokens.Store(request.PartitionId, &grantToken{value: response.GrantToken, interval: request.Interval(), receiptTime: time.Now()})
 			})
 		})
 	}
@@ -64,7 +83,7 @@ func (g *Grant) Open(ctx context.Context, interval position.Interval) error {
 		return err
 	}
 	for partitionID, token := range tokens.Range {
-		g.getPartition(partitionID.(uint64)).token.Store(token.(uint64))
+		g.getPartition(partitionID.(uint64)).token.Store(token.(*grantToken))
 	}
 	return nil
 }
@@ -75,11 +94,57 @@ func (g *Grant) newRequest(interval position.Interval) *pb.WriteRequest {
 	}}
 }
 
+// RevokeUnknownWrites returns nil once no write that has ended with an unknown outcome can apply. Where a leader does
+// not answer, it waits for the expiry of the token, so it takes at most about pb.GrantLifetime. Later writes get new tokens.
+func (g *Grant) RevokeUnknownWrites(ctx context.Context) error {
+	var requests errgroup.Group
+	requests.SetLimit(g.client.GetFanOut())
+	for _, value := range g.partitions.Range {
+		partition := value.(*partitionGrant)
+		if unknownCount := partition.unknownCount.Load(); unknownCount > partition.revokedCount.Load() {
+			requests.Go(func() error {
+				err := g.revokeToken(ctx, partition.token.Load())
+				if err == nil {
+					partition.revokedCount.Store(unknownCount)
+				}
+				return err
+			})
+		}
+	}
+	return requests.Wait()
+}
+
+// revokeToken also ends every earlier token of the partition. token may be nil.
+func (g *Grant) revokeToken(ctx context.Context, token *grantToken) error {
+	if token == nil {
+		return nil
+	}
+	expiryTime, expires := token.receiptTime.Add(maxGrantAge), g.client.GetFeatureLevel() >= feature.Level3
+	requestCtx := ctx
+	if expires {
+		var cancel context.CancelFunc
+		requestCtx, cancel = context.WithDeadline(ctx, expiryTime)
+		defer cancel()
+	}
+	other := Grant{scope: g.scope, processID: ^g.processID}
+	err := Writer{Client: g.client}.writeToEachOwner(requestCtx, token.interval, other.newRequest, func(*pb.WriteRequest, *pb.WriteResponse) {})
+	if err == nil || !expires || g.client.lifetime.Err() != nil {
+		return err
+	}
+	return wakeup.Sleep(ctx, time.Until(expiryTime))
+}
+
 // runWithGrant runs the exchange of request, and repeats it with a new token whenever a leader has refused the last one.
-func runWithGrant(ctx context.Context, e *exchange[*pb.WriteResponse], request *pb.WriteRequest) (*pb.WriteResponse, error) {
+func runWithGrant(ctx context.Context, e *exchange[*pb.WriteResponse], request *pb.WriteRequest) (_ *pb.WriteResponse, err error) {
 	if e.state.grant == nil {
 		return e.run(ctx)
 	}
+	defer func() {
+		// An earlier owner refuses the write, because it no longer owns the keys.
+		if err != nil && e.state.mayHaveEffect {
+			e.state.grant.getPartition(e.state.lastPartitionID).unknownCount.Add(1)
+		}
+	}()
 	for fresh, refusedToken := *e, uint64(0); ; *e, refusedToken = fresh, request.GrantToken {
 		if err := e.state.grant.prepareToken(ctx, e.locate, refusedToken); err != nil {
 			return nil, err
@@ -91,7 +156,7 @@ func runWithGrant(ctx context.Context, e *exchange[*pb.WriteResponse], request *
 	}
 }
 
-// prepareToken opens the partition that locate returns, unless it has a token other than refusedToken.
+// prepareToken opens the partition that locate returns, unless it has a recent token other than refusedToken.
 // It leaves a missing route to the write.
 func (g *Grant) prepareToken(ctx context.Context, locate func() (*pb.Route, error), refusedToken uint64) error {
 	route, _ := locate()
@@ -103,7 +168,7 @@ func (g *Grant) prepareToken(ctx context.Context, locate func() (*pb.Route, erro
 		return err
 	}
 	defer partition.renewalLock.Unlock()
-	if token := partition.token.Load(); token != 0 && token != refusedToken {
+	if token := partition.token.Load(); token != nil && token.value != refusedToken && time.Since(token.receiptTime) < grantRenewalAge {
 		return nil
 	}
 	return g.Open(ctx, route.Partition.Interval())

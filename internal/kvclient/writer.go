@@ -34,10 +34,14 @@ func (w Writer) newRetryState() retryState {
 	return state
 }
 
-// getGrantToken returns WriteRequest.GrantToken for an attempt on a partition.
+// getGrantToken returns WriteRequest.GrantToken for an attempt on a partition, and records that partition.
 func (s *retryState) getGrantToken(partitionID uint64) uint64 {
 	if s.grant == nil {
 		return 0
 	}
-	return max(s.grant.getPartition(partitionID).token.Load(), pb.NoGrantToken)
+	s.lastPartitionID = partitionID
+	if token := s.grant.getPartition(partitionID).token.Load(); token != nil {
+		return token.value
+	}
+	return pb.NoGrantToken
 }

@@ -76,5 +76,5 @@ The load of the machine hides any difference. An import makes five calls to the 
 ## What remains
 
 - After the finish, a copy checks once more, since the finish can stall across an aborted cut-over. If that fails, it exits 3 with a complete and unlocked destination. No protocol unlocks exactly when a process exits.
-- A killed import that nothing takes over can still have a request in flight. So can one of release 0.3.0, whose writes have no token.
+- A killed import that nothing takes over can still have a request in flight, until [its grant expires](../bugs/stopped-import-reverts-later-writes.md). So can one of release 0.3.0, whose writes have no token.
 - The segments of release 0.3.0 that used a `JobPass` are refused by every upgraded node. Serving them would have kept the passes, and their two losses.

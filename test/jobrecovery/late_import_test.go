@@ -105,6 +105,7 @@ func (c *recoveryCluster) replaceImport(shouldHold func(data []byte) bool, runIm
 		require.FailNow(c, "no request was held", "the import returned %v", err)
 	}
 	runSuccessor(successor)
+	require.NoError(c, replaced.Close()) // As after a kill, the import cannot revoke its own grants.
 	cancel()
 	require.Error(c, <-result)
 	return network

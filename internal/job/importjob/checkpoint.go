@@ -131,7 +131,7 @@ func (c *importCheckpoint) getCompleted() *position.Set {
 
 // run takes the job over with budget, which may be nil, and runs work with periodic saves. If work succeeds,
 // it finishes the job and removes the checkpoint, so that the same command is then a new import.
-func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budget *writejob.DeletionBudget, work func(context.Context) error) error {
+func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budget *writejob.DeletionBudget, work func(context.Context) error) (err error) {
 	options := continuity.Options{Interval: c.Scan.Interval, CanRedo: true, Advice: writejob.DestinationRollbackAdvice}
 	if c.IsResumed {
 		options.Saved = continuity.GetSavedWatermarks(c.Watermarks)
@@ -142,12 +142,15 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budge
 		defer writers.reconciler.Forecast.Report()
 		return work(ctx)
 	}
+	if err := c.file.CheckWritable(); err != nil {
+		return err
+	}
 	hasPredecessor := c.IsResumed || c.record.GetUnfinishedState() != nil
 	save := func() error { return c.save(ctx) }
 	if budget != nil {
 		budget.SaveCheckpoint = save
 	}
-	var err error
+	defer func() { err = writers.stopOwnWrites(ctx, err) }()
 	if c.Generation, err = c.record.TakeOver(ctx, &pb.SegmentState{}, budget); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -14,8 +15,11 @@ import (
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
+
+const revocationNoticeDelay = 2 * time.Second
 
 // ImportOptions configures ImportExport and ImportText.
 type ImportOptions struct {
@@ -96,6 +100,7 @@ type importWriters struct {
 	reconciler *writejob.Reconciler
 	// hasRecordsElsewhere is set by a reader that leaves a selected record to another segment.
 	hasRecordsElsewhere *atomic.Bool
+	notices             io.Writer
 }
 
 // newImportWriters requires that options.record is identified.
@@ -109,7 +114,7 @@ func newImportWriters(cluster *kvclient.Client, options ImportOptions, isIfAbsen
 			Cluster: cluster, Interval: options.getInterval(), DeletesExtraKeys: options.Mode == ImportDelete, Notices: options.Progress,
 		}
 	}
-	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: reconciler}
+	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: reconciler, notices: options.Progress}
 }
 
 // stopPredecessors must follow the takeover. Afterwards no write of an earlier process applies in interval, however late
@@ -122,6 +127,21 @@ func (w importWriters) stopPredecessors(ctx context.Context, interval position.I
 		return fmt.Errorf("stop the earlier processes of the import: %w", err)
 	}
 	return nil
+}
+
+// stopOwnWrites must follow the last write of the process, even if ctx has ended. It returns failure once no write of the process can apply.
+func (w importWriters) stopOwnWrites(ctx context.Context, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	notice := time.AfterFunc(revocationNoticeDelay, func() {
+		job.PrintNotice(w.notices, "waiting up to %v, until no request of this import can apply; a further signal ends the wait", pb.GrantLifetime)
+	})
+	defer notice.Stop()
+	if err := w.direct.Cluster.Grant.RevokeUnknownWrites(context.WithoutCancel(ctx)); err != nil {
+		return fmt.Errorf("%w\nA request of this import may still apply, so run it again before other clients write its keys: %s", failure, err.Error())
+	}
+	return failure
 }
 
 // getFirstWriter returns the writer for the records that no run has written yet.

@@ -103,7 +103,7 @@ func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reade
 		err = options.record.Finish(ctx, monitor, nil)
 	}
 	writers.reconciler.Forecast.Report()
-	return writers.getResult(), err
+	return writers.getResult(), writers.stopOwnWrites(ctx, err)
 }
 
 // isResumable reports whether source is a regular file other than standard input.

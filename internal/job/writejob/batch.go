@@ -107,7 +107,9 @@ func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutat
 			deleteCount++
 		}
 	}
-	failures, err := w.send(len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
+	failures, err := w.send(len(mutations)-deleteCount, deleteCount, size, w.repeatUnderNewGrant(ctx, func() (kvclient.BatchResult, error) {
+		return writeBatch(ctx, mutations)
+	}))
 	if kvclient.IsHeld(err) {
 		return w.recordHeld(ctx, mutations, failures)
 	}
@@ -123,7 +125,9 @@ func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval 
 	if w.IsIfAbsent {
 		options = append(options, kvclient.IfAbsent())
 	}
-	failures, err := w.send(run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
+	failures, err := w.send(run.RecordCount(), 0, len(run.Encode()), w.repeatUnderNewGrant(ctx, func() (kvclient.BatchResult, error) {
+		return w.Cluster.PutRun(ctx, run, interval, options...)
+	}))
 	if !kvclient.IsHeld(err) {
 		return err
 	}
@@ -149,6 +153,21 @@ func (w *BatchWriter) send(putCount, deleteCount, size int, write func() (kvclie
 		return err
 	})
 	return failures, err
+}
+
+// maxWriteAttempts bounds the calls for one write, each of which the client retries itself.
+const maxWriteAttempts = 10
+
+// repeatUnderNewGrant returns write, which a writer with a grant repeats once its earlier attempts are revoked. A job's writes are idempotent.
+func (w *BatchWriter) repeatUnderNewGrant(ctx context.Context, write func() (kvclient.BatchResult, error)) func() (kvclient.BatchResult, error) {
+	return func() (kvclient.BatchResult, error) {
+		for attemptCount := 1; ; attemptCount++ {
+			result, err := write()
+			if w.Cluster.Grant == nil || !NeedsNewAuthority(err) || attemptCount == maxWriteAttempts || w.Cluster.Grant.RevokeUnknownWrites(ctx) != nil {
+				return result, err
+			}
+		}
+	}
 }
 
 // NeedsNewAuthority reports whether the client gave a write up before its timeout, because the partition could not deduplicate

@@ -1,6 +1,13 @@
 package pb
 
-import "github.com/telwick/telwick/position"
+import (
+	"time"
+
+	"github.com/telwick/telwick/position"
+)
+
+// GrantLifetime is how long after its issue a leader proposes the writes of a token. Release 0.4.0 has no such limit.
+const GrantLifetime = 30 * time.Second
 
 // NoGrantToken is a WriteRequest.GrantToken that every leader refuses.
 const NoGrantToken = 1

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// GrantRequest asks the leader of the partition that owns [start, end) for a token, and revokes that of any other
+// GrantRequest asks the leader of the partition that owns [start, end) for a token, and revokes those of any other
 // process of the scope. Its entry has no effect: it is the barrier after which no write with a revoked token applies.
 type GrantRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
