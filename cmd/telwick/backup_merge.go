@@ -53,7 +53,7 @@ A later increment stores an excluded key again if the cluster still has it.`,
 		if err != nil {
 			return err
 		}
-		options.Progress = command.ErrOrStderr()
+		options.Progress, options.AllowInconsistent = command.ErrOrStderr(), allowsInconsistent(command)
 		result, err := mergejob.MergeBackup(command.Context(), input, store, options)
 		if errors.Is(err, exportjob.ErrEmptyExport) {
 			return withExitCode(exitNegative, fmt.Errorf("%w, so %s has no %s: check --exclude, or give --allow-empty", err, store, archive.ManifestName))

@@ -28,7 +28,7 @@ func openExport(command *cobra.Command, open exportOpener, location string, time
 		return nil, err
 	}
 	export, err := openExportWith(encryption.WithIdentities(command.Context(), identities), command, open, location, timeout)
-	if err == nil && export.IsFinished() && !export.IsConsistent {
+	if err == nil && export.IsFinished() && !export.IsConsistent && (allowsInconsistent(command) || export.CheckCut(command.Context()) == nil) {
 		command.PrintErrf("%s is not a cut: its intervals were read at different times, so a record that moved between keys can be missing or repeated\n", export.Store)
 	}
 	return export, err

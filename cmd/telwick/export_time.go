@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +56,11 @@ func getRequestedTime(command *cobra.Command) time.Time {
 	return command.Flags().Lookup(timeFlag).Value.(*timeValue).time
 }
 
+func allowsInconsistent(command *cobra.Command) bool {
+	isAllowed, _ := command.Flags().GetBool(inconsistentFlag) // A command without the flag allows nothing.
+	return isAllowed
+}
+
 // selectState returns export as of --at, and prints what a state of a continuous backup holds.
 func selectState(command *cobra.Command, export *archive.Export) (_ *archive.Export, err error) {
 	// One side of a diff may be an ordinary export.
@@ -64,13 +70,16 @@ func selectState(command *cobra.Command, export *archive.Export) (_ *archive.Exp
 			return nil, err
 		}
 	}
-	switch isAllowed, _ := command.Flags().GetBool(inconsistentFlag); {
+	switch {
 	case command.Flags().Lookup(timeFlag) == nil: // export is a base, which a continuous backup cannot be.
-	case isAllowed:
+	case allowsInconsistent(command):
 		export = export.PreferNewest()
 	default:
-		if err := export.CheckCut(command.Context()); err != nil {
+		// An import or a merge may resume an earlier state, so it checks the one that it reads.
+		if err := export.CheckCut(command.Context()); err != nil && !slices.Contains([]string{"import", "merge"}, command.Name()) {
 			return nil, err
+		} else if err != nil {
+			return export, nil //nolint:nilerr // The job repeats the check.
 		}
 	}
 	if description := export.DescribeState(); description != "" {

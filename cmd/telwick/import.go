@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,7 +78,7 @@ is stored as JSON, and a repeated key is refused.`,
 		if err := control.checkJobID(); err != nil {
 			return err
 		}
-		options.JobID = control.jobID
+		options.JobID, options.AllowInconsistent = control.jobID, allowsInconsistent(command)
 		location := newImportLocation(command, arguments[0], flags, options.AllowPartial)
 		if err := refuseTimeFlag(command, location.Path+" is none"); err != nil && !location.IsExport() {
 			return err
@@ -113,10 +114,18 @@ func newImportLocation(command *cobra.Command, path string, flags *clientFlags, 
 	if allowsPartial {
 		open = archive.OpenPartial
 	}
-	return importjob.Location{Path: path, StandardInput: command.InOrStdin(), OpenExport: func() (*archive.Export, encryption.Identities, error) {
+	location := importjob.Location{Path: path, StandardInput: command.InOrStdin(), OpenExport: func() (*archive.Export, encryption.Identities, error) {
 		export, err := openExport(command, open, path, flags.timeout)
 		return export, getKeyFlags(command).identities, err
 	}}
+	if !command.Flags().Changed(timeFlag) {
+		location.OpenIntactRounds = func() (*archive.Export, error) {
+			baseDirectories, _ := command.Flags().GetStringArray(baseDirectoryFlag) // OpenExport has read it.
+			ctx := encryption.WithIdentities(command.Context(), getKeyFlags(command).identities)
+			return open(archive.WithRequestedTime(ctx, time.Time{}), path, flags.timeout, baseDirectories...)
+		}
+	}
+	return location
 }
 
 // addImportModeFlags returns a function that sets options.Mode and options.MaxDeletes from the parsed flags.

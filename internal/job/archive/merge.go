@@ -43,10 +43,8 @@ func (e *Export) StartMerge(ctx context.Context, store blob.Store, exclusionsSHA
 	}
 	session, err := StartSession(ctx, store, header, func(existing Header) (err error) {
 		m := existing.Merge
-		if m != nil && m.Sequences != nil && info.Sequences != nil && m.InputStartTime.Equal(e.StartTime) {
-			if e, err = e.AtSequences(ctx, m.Sequences); err != nil {
-				return err
-			}
+		if e, err = e.selectResumedState(ctx, m); err != nil {
+			return err
 		}
 		if m == nil || m.InputSHA256 != e.ManifestSHA256 || m.ExclusionsSHA256 != exclusionsSHA256 {
 			return newRefusal("%s holds an unfinished export, or a merge of another state or --exclude: choose a new --output", store)
@@ -66,6 +64,25 @@ func (e *Export) StartMerge(ctx context.Context, store blob.Store, exclusionsSHA
 		return nil, nil, err
 	}
 	return session, e, nil
+}
+
+// selectResumedState returns the state of e that continues the merge started, which may be nil.
+func (e *Export) selectResumedState(ctx context.Context, started *MergeInfo) (*Export, error) {
+	if started == nil || started.Sequences == nil || !e.IsContinuous() || !e.GetRequestedTime().IsZero() || !started.InputStartTime.Equal(e.StartTime) {
+		return e, nil
+	}
+	return e.AtSequences(ctx, started.Sequences)
+}
+
+// CheckMergedCut is CheckCut for the state that StartMerge would return. It changes nothing.
+func (e *Export) CheckMergedCut(ctx context.Context, store blob.Store) error {
+	// StartMerge reports a log that is unreadable.
+	if log, _, err := readLog(ctx, store, 0); err == nil && log.last != nil {
+		if e, err = e.selectResumedState(ctx, log.last.Merge); err != nil {
+			return err
+		}
+	}
+	return e.CheckCut(ctx)
 }
 
 // FinishMerge is Finish for a session of StartMerge, which returned input. holdFile is from WriteHolds.

@@ -33,6 +33,8 @@ type importCheckpoint struct {
 	storedCheckpoint
 	file   writejob.CheckpointFile
 	record *writejob.Record
+	// formerRecord is nil unless release 0.4.0 gives the job another identity.
+	formerRecord *writejob.Record
 	// destination is set by run.
 	destination *continuity.Monitor
 	saveLock    chanlock.Lock
@@ -42,19 +44,24 @@ type importCheckpoint struct {
 
 // inputIdentity tells the inputs of imports apart.
 type inputIdentity struct {
-	// id selects the default checkpoint, and the job without --job-id. Checkpoints store it.
+	// id selects the default checkpoint. Checkpoints store it.
 	id string
+	// jobID selects the job without --job-id. It is equal for all states of a continuous backup, and for a chain and its merge.
+	jobID string
 	// describeRecords determines the records that a process reads, which resumes state unless that is nil.
 	// All processes of a named job must agree on it.
 	describeRecords func(state *importState) string
 }
 
+func describeImport(inputID string, options ImportOptions) string {
+	return fmt.Sprintf("import of %s, key=%q, prefix=%q", inputID, options.Key, options.Prefix)
+}
+
 // inspectJob selects and inspects the record of an import with the checkpoint stored. Without --job-id, the imports
 // of one input and selection are one job, whatever their mode, host and checkpoint.
 func inspectJob(ctx context.Context, input inputIdentity, stored storedCheckpoint, options ImportOptions) (writejob.Identity, error) {
-	selection := fmt.Sprintf(", key=%q, prefix=%q", options.Key, options.Prefix)
-	identity := writejob.ChooseIdentity(options.JobID, "import of "+input.id+selection)
-	parameters := fmt.Sprintf("import of %s%s, mode=%s", input.describeRecords(stored.Import), selection, options.Mode)
+	identity := writejob.ChooseIdentity(options.JobID, describeImport(input.jobID, options))
+	parameters := fmt.Sprintf("%s, mode=%s", describeImport(input.describeRecords(stored.Import), options), options.Mode)
 	options.record.Identify(identity, parameters, &pb.JobTakeover{CheckpointGeneration: stored.Generation})
 	return identity, options.applyRefusal(options.record.Inspect(ctx))
 }
@@ -79,10 +86,14 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input i
 	if stored.HasSeenRestore {
 		c.record.ReportRestore()
 	}
+	isObsolete, err := c.inspectFormerJob(ctx, cluster, input, stored, options)
+	if err != nil {
+		return nil, err
+	}
 	identity, err := inspectJob(ctx, input, stored, options)
 	switch {
 	case err != nil || !stored.IsResumed:
-	case c.record.IsObsolete(stored.Generation):
+	case isObsolete || c.record.IsObsolete(stored.Generation):
 		job.PrintNotice(options.Progress, "ignoring %s, since this import has finished or started again after it was saved", c.file.Path)
 		identity, err = inspectJob(ctx, input, storedCheckpoint{}, options)
 	default:
@@ -161,6 +172,9 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budge
 		return err
 	}
 	if err := writers.stopPredecessors(ctx, c.Scan.Interval, hasPredecessor); err != nil {
+		return err
+	}
+	if err := c.stopFormerJob(ctx); err != nil {
 		return err
 	}
 	workErr, saveErr := job.RunWithCheckpoints(ctx, work, save)

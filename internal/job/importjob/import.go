@@ -36,6 +36,8 @@ type ImportOptions struct {
 	AllowPartial bool
 	// AllowStale lets ImportOverwrite and ImportDelete use a state for which archive.Export.IsStale is true.
 	AllowStale bool
+	// AllowInconsistent accepts a state of a continuous backup that is not a cut.
+	AllowInconsistent bool
 	// DryRun only compares the records with the cluster. It neither reads nor writes a checkpoint.
 	DryRun  bool
 	Workers int
@@ -49,6 +51,8 @@ type ImportOptions struct {
 	job.Process
 	// record is set by startProcess.
 	record *writejob.Record
+	// latestStateErr, unless it is nil, refuses an import that resumes no earlier state of its continuous backup.
+	latestStateErr error
 }
 
 // startProcess must precede every read of the input, so that a process which is overtaken during its checks changes nothing.

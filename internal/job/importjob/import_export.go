@@ -32,7 +32,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	}
 	prefix, hasKeys := getSelectedPrefix(export, options)
 	if !hasKeys {
-		return result, nil
+		return result, options.latestStateErr
 	}
 	if export.IsIncremental() && (options.Mode == ImportOverwrite || options.Mode == ImportIfAbsent) {
 		job.PrintNotice(options.Progress, "keys that were deleted since the base of %s stay in the cluster, if it has them; --delete removes them", export.Store)
@@ -44,6 +44,9 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	r := &restorer{
 		cluster: cluster, export: export, checkpoint: checkpoint, options: options, prefix: prefix,
 		selection: position.NewSet(options.getSelectedInterval().Intersect(position.OfPrefix(prefix))),
+	}
+	if err := r.resolveState(ctx); err != nil {
+		return result, err
 	}
 	if err := r.prepareMode(ctx); err != nil {
 		return result, err
@@ -71,17 +74,19 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 // identifyExport returns the same identity after export is moved, unless its manifest is lost.
 func identifyExport(export *archive.Export) inputIdentity {
 	exportID := fmt.Sprintf("export of %s at %v", cmp.Or(export.ClusterID, export.Store.String()), export.StartTime.UTC())
-	if export.Merge != nil { // It has the start time of its input.
+	backupID := exportID // The merge of a chain has the start time of that chain.
+	if export.Merge != nil {
 		exportID += ", merged at " + archive.FormatTime(export.Merge.Time)
 	}
 	if !export.IsContinuous() {
 		if export.IsConsistent && len(export.Prefix) > 0 { // All exports of one cut have its time.
-			exportID += fmt.Sprintf(" with the prefix %q", export.Prefix)
+			suffix := fmt.Sprintf(" with the prefix %q", export.Prefix)
+			exportID, backupID = exportID+suffix, backupID+suffix
 		}
-		return inputIdentity{id: exportID, describeRecords: func(*importState) string { return exportID }}
+		return inputIdentity{id: exportID, jobID: backupID, describeRecords: func(*importState) string { return exportID }}
 	}
 	// The backup may grow between the starts of two segments, whose states together would be one that never existed.
-	input := inputIdentity{id: exportID, describeRecords: func(state *importState) string {
+	input := inputIdentity{id: exportID, jobID: backupID, describeRecords: func(state *importState) string {
 		if state == nil || state.Rounds == nil {
 			state = new(importState)
 			state.selectState(export)

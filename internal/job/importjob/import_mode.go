@@ -80,23 +80,28 @@ func (r *restorer) prepareMode(ctx context.Context) error {
 	return r.options.applyRefusal(r.options.record.RunCheck(ctx, func() error { return r.checkSelectionIsEmpty(ctx) }))
 }
 
-// prepareState refuses a stale state. It keeps an import of a continuous backup at the state with which it began, and checks the rounds of that.
-func (r *restorer) prepareState(ctx context.Context) (err error) {
-	if !r.export.IsContinuous() {
-		return r.options.applyRefusal(r.checkStateIsCurrent())
-	}
-	state := cmp.Or(r.checkpoint.Import, &importState{})
-	if state.Rounds != nil {
-		r.export, err = r.export.AtSequences(ctx, state.Rounds)
-		if err != nil {
+// resolveState keeps an import of a continuous backup at the state with which it began, and refuses that state unless it is a cut.
+func (r *restorer) resolveState(ctx context.Context) (err error) {
+	if state := r.checkpoint.Import; r.export.IsContinuous() && state != nil && state.Rounds != nil {
+		if r.export, err = r.export.AtSequences(ctx, state.Rounds); err != nil {
 			return err
 		}
 		job.PrintNotice(r.options.Progress, "as in the interrupted import, %s", r.export.DescribeState())
+	} else if r.options.latestStateErr != nil {
+		return r.options.latestStateErr
 	}
-	if err := r.options.applyRefusal(r.checkStateIsCurrent()); err != nil {
+	if r.options.AllowInconsistent {
+		return nil
+	}
+	return r.export.CheckCut(ctx)
+}
+
+// prepareState refuses a stale state. It records the state of a continuous backup in the checkpoint, and checks the rounds of that.
+func (r *restorer) prepareState(ctx context.Context) error {
+	if err := r.options.applyRefusal(r.checkStateIsCurrent()); err != nil || !r.export.IsContinuous() {
 		return err
 	}
-	state.selectState(r.export)
+	cmp.Or(r.checkpoint.Import, &importState{}).selectState(r.export)
 	r.export = r.export.Focus(r.getReadInterval())
 	return r.export.CheckChanges(ctx, r.getReadInterval())
 }

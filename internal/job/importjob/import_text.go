@@ -69,7 +69,7 @@ func identifyText(inputID string, options ImportOptions) inputIdentity {
 	if dialect.KeepsDecoration {
 		description += " with decoration"
 	}
-	return inputIdentity{id: inputID, describeRecords: func(*importState) string { return description }}
+	return inputIdentity{id: inputID, jobID: inputID, describeRecords: func(*importState) string { return description }}
 }
 
 // importStream writes the records of source as it reads them. Only --job-id can relate two such processes.

@@ -2,6 +2,7 @@ package importjob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -24,6 +25,8 @@ type Location struct {
 	StandardInput io.Reader
 	// OpenExport is called if IsExport is true. It also returns the identities that encrypt the checkpoint.
 	OpenExport func() (*archive.Export, encryption.Identities, error)
+	// OpenIntactRounds, unless it is nil, is called if OpenExport has found damage. It opens a continuous backup without its damaged last rounds.
+	OpenIntactRounds func() (*archive.Export, error)
 }
 
 // IsExport reports whether the location can only be an export.
@@ -82,6 +85,11 @@ func importExportAt(ctx context.Context, cluster *kvclient.Client, location Loca
 		return ImportResult{}, err
 	}
 	export, identities, err := location.OpenExport()
+	if errors.Is(err, archive.ErrCorrupt) && location.OpenIntactRounds != nil {
+		if intact, intactErr := location.OpenIntactRounds(); intactErr == nil && intact.IsContinuous() {
+			export, options.latestStateErr, err = intact, err, nil
+		}
+	}
 	if err != nil {
 		return ImportResult{}, err
 	}

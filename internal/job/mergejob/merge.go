@@ -33,6 +33,8 @@ const (
 
 // MergeOptions configures MergeBackup.
 type MergeOptions struct {
+	// AllowInconsistent accepts a state of a continuous backup that is not a cut.
+	AllowInconsistent bool
 	// Exclusions lists the keys and prefixes to erase.
 	Exclusions []textfile.Hold
 	// TitleExclusions lists those of the lines that were skipped as a title. One that matches a record is refused.
@@ -59,6 +61,11 @@ func MergeBackup(ctx context.Context, requested *archive.Export, store blob.Stor
 	}
 	for _, title := range options.TitleExclusions {
 		job.PrintTitleNotice(options.Progress, fmt.Sprintf("line %d of --exclude", title.LineNumber), title.Key)
+	}
+	if !options.AllowInconsistent {
+		if err := requested.CheckMergedCut(ctx, store); err != nil {
+			return result, err
+		}
 	}
 	session, input, err := requested.StartMerge(ctx, store, hashExclusions(options.Exclusions))
 	if err != nil {
