@@ -75,15 +75,18 @@ func (c *Checkpoint) Progress() float64 { return c.convert().Progress() }
 // whether or not it has read them: those that an operator has recovered, and those that a restore of
 // every disk has set back. To read them again, append them to checkpoint.Unread and resume the scan.
 //
-// It also names a partition that first answered the scan after every node had rebooted, since that looks like a restore.
+// It also names a partition that first answered the scan after most of its voters had rebooted, since that looks like a restore.
 // It sends one or a few small requests to each partition in the range.
 func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]position.Interval, error) {
 	rollbacks, err := c.inner.FindRollbacks(ctx, checkpoint.convert())
-	var intervals []position.Interval
+	return listRollbackIntervals(rollbacks), err
+}
+
+func listRollbackIntervals(rollbacks []watermark.Rollback) (intervals []position.Interval) {
 	for _, rollback := range rollbacks {
 		intervals = append(intervals, rollback.Interval)
 	}
-	return intervals, err
+	return intervals
 }
 
 // MarshalJSON encodes c with its format version.

@@ -43,8 +43,8 @@ var (
 	ErrOutcomeUnknown error
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed error
-	// ErrRolledBack reports that a recovery, or a restore of every disk, may have lost records that
-	// Scan or ScanPages had yet to read.
+	// ErrRolledBack reports that a recovery, or a restore of every disk, may have lost records during
+	// Scan, ScanPages or ScanParallel. The error of ScanParallel is a *RollbackError.
 	ErrRolledBack error
 	// ErrCutLost reports a cut that has expired or was deleted, or that the nodes no longer hold, as after
 	// a rolling restart. It is not retryable.

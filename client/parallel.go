@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
 )
 
 // The defaults and limits of ParallelOptions.
@@ -31,12 +32,30 @@ type ParallelOptions struct {
 	MaxRate float64
 }
 
+// RollbackError is the ErrRolledBack of ScanParallel, whose pages may lack records in Intervals.
+type RollbackError struct {
+	// Intervals is the result of FindRollbacks.
+	Intervals []position.Interval
+	// Checkpoint resumes the scan, and reads Intervals again. Discard any output inside its Unread first.
+	Checkpoint *Checkpoint
+
+	message string
+}
+
+func (e *RollbackError) Error() string { return e.message }
+
+// Unwrap returns ErrRolledBack.
+func (e *RollbackError) Unwrap() error { return ErrRolledBack }
+
 // ScanParallel calls handle with pages that together cover the range exactly once, in no
 // particular order, and returns nil only after all of them. Calls with different Page.Worker
 // indexes are concurrent. The memory of a page is reused after its handler returns.
 //
 // An error of handle ends the scan and is returned. While a partition is unavailable the workers
 // read other intervals; the scan fails once no page has arrived for Config.Timeout.
+//
+// Unless options has a Cut, it calls FindRollbacks before it delivers the last page, and fails with a
+// *RollbackError if any part of the range may have lost writes since the scan first started.
 func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, handle func(context.Context, *Page) error) error {
 	converted := kvclient.ParallelOptions{
 		ScanOptions:      options.convert(),
@@ -44,12 +63,14 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 		Checkpoint:       options.Checkpoint.convert(),
 		MaxCheckpointAge: options.MaxCheckpointAge,
 		MaxRate:          options.MaxRate,
-
-		FetchesInitialWatermarks: true,
 	}
-	return c.inner.ScanParallel(ctx, converted, func(ctx context.Context, inner *kvclient.Page) error {
+	err := c.inner.ScanParallel(ctx, converted, func(ctx context.Context, inner *kvclient.Page) error {
 		page := convertPage(inner)
 		defer page.Release()
 		return handle(ctx, page)
 	})
+	if inner, isRollback := err.(*kvclient.RollbackError); isRollback { //nolint:errorlint // An error of handle stays as it is.
+		return &RollbackError{Intervals: listRollbackIntervals(inner.Rollbacks), Checkpoint: convertCheckpoint(inner.Checkpoint), message: inner.Error()}
+	}
+	return err
 }

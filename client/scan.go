@@ -108,6 +108,8 @@ func (p *Page) Release() {
 
 // ReadPage returns the page that starts at from, which must be in the requested range or at its
 // end, or at options.StartKey if that is later. The caller owns the page. Only Page.Done ends a scan.
+//
+// A position holds no history, so a loop over ReadPage does not notice lost writes. Use ScanPages or ScanParallel for that.
 func (c *Client) ReadPage(ctx context.Context, from position.Position, options ScanOptions) (*Page, error) {
 	page, err := c.inner.ReadPage(ctx, from, options.convert())
 	return convertPage(page), err

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,9 @@ type ChangeOptions struct {
 	Fallback page.Proof
 	// AcceptsUnchanged admits a complete page wherever that is cheaper.
 	AcceptsUnchanged bool
+	// IsAppliedInPlace states that the caller applies pages to its records before it stores their marks, so that
+	// a crash leaves it with Since and with records that Since does not describe. See checkCutOrder.
+	IsAppliedInPlace bool
 }
 
 // newRequest returns the request for the first page of unread, and the end of its mark. o may be nil.
@@ -34,6 +38,26 @@ func (o *ChangeOptions) newRequest(unread position.Interval) (request *pb.Change
 		ClusterId: o.ClusterID, RecoveryEpoch: mark.RecoveryEpoch, SinceVersion: mark.Version, HeadBranchId: mark.Head.BranchID, HeadVersion: mark.Head.Version,
 		FallbackProof: uint32(o.Fallback), AcceptsUnchanged: o.AcceptsUnchanged,
 	}, position.Min(unread.End, mark.Interval.End)
+}
+
+// checkCutOrder refuses the page of a cut that starts at from and has the watermark cut, if that precedes a mark which the live partition
+// trusts. After a crash, the caller would present that mark again, and never get the writes between the cut and the mark.
+func (c *Client) checkCutOrder(ctx context.Context, options *ChangeOptions, from position.Position, cut watermark.Watermark) error {
+	if options == nil || !options.IsAppliedInPlace {
+		return nil
+	}
+	mark := options.Since.Find(from)
+	if mark.Version == 0 || cmp.Or(cmp.Compare(cut.RecoveryEpoch, mark.RecoveryEpoch), cmp.Compare(cut.MinVersion, mark.Version)) >= 0 {
+		return nil
+	}
+	if mark.IsExtended() {
+		mark.Head.Version = mark.Version
+	}
+	live, verdict, err := c.VerifyHead(ctx, from, mark.Head)
+	if err != nil || live.RecoveryEpoch != mark.RecoveryEpoch || verdict == pb.HeadVerdict_HEAD_VERDICT_LOST {
+		return err
+	}
+	return wrapf(ErrInvalidArgument, "the cut precedes the watermark of the interval %v: use a later cut, or discard the watermark", mark.Interval)
 }
 
 // checkChangeClaim returns the deletions of the page p, if claim answers request. Either may be nil.
@@ -67,7 +91,7 @@ func (c *Client) ScanChanges(ctx context.Context, options ParallelOptions, since
 	if err != nil {
 		return since, err
 	}
-	options.Changes = &ChangeOptions{ClusterID: clusterID, Since: since, Fallback: page.ProofUnchangedKeys}
+	options.Changes = &ChangeOptions{ClusterID: clusterID, Since: since, Fallback: page.ProofUnchangedKeys, IsAppliedInPlace: true}
 	var mutex sync.Mutex
 	var handled watermark.Collector
 	err = c.ScanParallel(ctx, options, func(ctx context.Context, p *Page) error {

@@ -47,8 +47,6 @@ type ParallelOptions struct {
 	MaxRate float64
 	// Limiter, unless it is nil, replaces MaxRate with a rate that can change during the scan.
 	Limiter *ratelimit.Limiter
-	// FetchesInitialWatermarks lets FindRollbacks find the losses that precede the page of an interval.
-	FetchesInitialWatermarks bool
 }
 
 func (o *ParallelOptions) validate() error {
@@ -76,10 +74,15 @@ type scanJob struct {
 	origin Checkpoint
 	// monitor includes the watermarks of the pages that are in a handler.
 	monitor *watermark.Monitor
+	// rollbacks and checkErr are the result of checkRollbacks.
+	rollbacks []watermark.Rollback
+	checkErr  error
 
 	mu sync.Mutex
 	// unread holds the positions of every page whose handler has not returned nil.
-	unread       *position.Set
+	unread *position.Set
+	// unfetched holds the positions of the pages that have yet to arrive.
+	unfetched    *position.Set
 	lastPageTime time.Time
 	// stalledSince is the start of the first failed read since the last page, or zero.
 	stalledSince time.Time
@@ -91,6 +94,8 @@ type scanJob struct {
 //
 // An error of handle ends the scan and is returned. While a partition is unavailable the workers
 // read other intervals; the scan fails once no page has arrived for Config.Timeout.
+//
+// With FailsOnRollback, the last page reaches handle only if FindRollbacks finds nothing, so no checkpoint is done without that check.
 func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, handle func(context.Context, *Page) error) error {
 	if err := options.validate(); err != nil {
 		return err
@@ -98,6 +103,9 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 	job, err := c.newScanJob(ctx, options)
 	if err != nil {
 		return err
+	}
+	if job.unfetched.IsEmpty() {
+		job.checkRollbacks(ctx)
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	var fetcher sync.WaitGroup
@@ -108,7 +116,11 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 	for range cmp.Or(options.Workers, MaxAutomaticReaders) {
 		workers.Go(func() error { return job.readPages(ctx, handlers.newSequence()) })
 	}
-	if err := workers.Wait(); err != nil || job.unread.IsEmpty() {
+	err = workers.Wait()
+	if len(job.rollbacks) > 0 && err == nil {
+		return newRollbackError(job.buildCheckpoint(position.Interval{}), job.rollbacks)
+	}
+	if err = cmp.Or(err, job.checkErr); err != nil || job.unread.IsEmpty() {
 		return err
 	}
 	return newInterruptedError(interruption.GetError(ctx), nil)
@@ -126,8 +138,9 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		origin = options.Checkpoint
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
+	job.unfetched = job.unread.Clone()
 	baseline := &watermark.Baseline{}
-	if options.FetchesInitialWatermarks && options.Cut == "" {
+	if options.checksRollbacks() {
 		baseline = watermark.RecordBaseline(c, origin.getMatchingInterval())
 	}
 	seen, unanswered := origin.cloneWatermarks()
@@ -223,12 +236,26 @@ func (j *scanJob) isStalled() bool {
 func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page) error {
 	inRange := p.Watermark
 	inRange.Interval = inRange.Interval.Intersect(j.origin.getMatchingInterval())
-	j.monitor.Update(func(seen *watermark.Set) { seen.Add(inRange) }) // FindRollbacks does the checks that this leaves due.
+	j.monitor.Update(func(seen *watermark.Set) { seen.Add(inRange) }) // findRollbacks does the checks that this leaves due.
 	j.mu.Lock()
 	j.lastPageTime, j.stalledSince = time.Now(), time.Time{}
+	j.unfetched.Remove(p.Interval)
+	isLast := j.unfetched.IsEmpty()
 	j.mu.Unlock()
+	if isLast && !j.checkRollbacks(ctx) {
+		p.Release()
+		return nil // An error would cancel the handlers of earlier pages.
+	}
 	// Tokens that a page took before a handler was free would add to the burst.
 	return pages.submit(ctx, p, func() error { return j.limiter.Wait(ctx, len(p.Records), j.getMaxPageRecords()) })
+}
+
+// checkRollbacks reports whether the scan may end normally. It runs once, after every page has arrived.
+func (j *scanJob) checkRollbacks(ctx context.Context) bool {
+	if j.options.checksRollbacks() {
+		j.rollbacks, j.checkErr = findRollbacks(ctx, j.monitor, j.origin.getMatchingInterval(), j.origin.Unanswered)
+	}
+	return j.checkErr == nil && len(j.rollbacks) == 0
 }
 
 func (j *scanJob) handlePage(ctx context.Context, p *Page, handle func(context.Context, *Page) error) error {
@@ -255,12 +282,17 @@ func (p *Page) Checkpoint() *Checkpoint {
 		return nil
 	}
 	p.job.tasks.planner.checkpointCount.Add(1)
-	checkpoint := p.job.origin
-	p.job.mu.Lock()
-	unread := p.job.unread.Clone()
-	p.job.mu.Unlock()
-	checkpoint.Watermarks = p.job.monitor.CloneSet()
-	unread.Remove(p.Interval)
+	return p.job.buildCheckpoint(p.Interval)
+}
+
+// buildCheckpoint covers handled, which may be empty, and every page whose handler has returned nil.
+func (j *scanJob) buildCheckpoint(handled position.Interval) *Checkpoint {
+	checkpoint := j.origin
+	j.mu.Lock()
+	unread := j.unread.Clone()
+	j.mu.Unlock()
+	checkpoint.Watermarks = j.monitor.CloneSet()
+	unread.Remove(handled)
 	checkpoint.Unread, checkpoint.IssuedUnread = unread.Intervals(), unread.Intervals()
 	return &checkpoint
 }

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,32 @@ import (
 
 // initialWatermarkDelay spares a short scan in order the requests to the partitions that it does not read.
 const initialWatermarkDelay = 500 * time.Millisecond
+
+// RollbackError is the ErrRolledBack of ScanParallel.
+type RollbackError struct {
+	Rollbacks []watermark.Rollback
+	// Checkpoint covers every handled page outside Rollbacks.
+	Checkpoint *Checkpoint
+}
+
+// newRollbackError takes over checkpoint.
+func newRollbackError(checkpoint *Checkpoint, rollbacks []watermark.Rollback) *RollbackError {
+	for _, rollback := range rollbacks {
+		checkpoint.Unread = append(checkpoint.Unread, rollback.Interval)
+	}
+	return &RollbackError{Rollbacks: rollbacks, Checkpoint: checkpoint}
+}
+
+func (e *RollbackError) Error() string {
+	text := fmt.Sprintf("%v: %v", ErrRolledBack, e.Rollbacks[0])
+	if len(e.Rollbacks) > 1 {
+		text += fmt.Sprintf(" (the first of %d intervals)", len(e.Rollbacks))
+	}
+	return text
+}
+
+// Unwrap returns ErrRolledBack.
+func (e *RollbackError) Unwrap() error { return ErrRolledBack }
 
 // startScanMonitor returns the check of each page of a scan in order, which fails with ErrRolledBack if the partition
 // of the page may have lost writes since now. Until ctx ends, a goroutine of group queries the unread partitions.
@@ -83,7 +110,11 @@ func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]w
 		return nil, checkpoint.newClusterMismatchError(clusterID)
 	}
 	watermarks, unanswered := checkpoint.cloneWatermarks()
-	monitor, matching := watermark.NewMonitor(c, watermarks, &watermark.Baseline{}), checkpoint.getMatchingInterval()
+	return findRollbacks(ctx, watermark.NewMonitor(c, watermarks, &watermark.Baseline{}), checkpoint.getMatchingInterval(), unanswered)
+}
+
+// findRollbacks makes every check of monitor in matching. unanswered is Checkpoint.Unanswered.
+func findRollbacks(ctx context.Context, monitor *watermark.Monitor, matching position.Interval, unanswered []position.Interval) ([]watermark.Rollback, error) {
 	if _, err := monitor.ObserveAll(ctx, matching); err != nil {
 		return nil, err
 	}

@@ -55,14 +55,18 @@ func (m *mockCluster) enableHistories(lostInterval position.Interval) (startBran
 }
 
 // resumeScan returns the last checkpoint, as stored, of a scan whose handler returns handlerErr.
+// Without handlerErr, the scan must fail exactly if FindRollbacks names an interval.
 func resumeScan(t *testing.T, c *client.Client, resumed *client.Checkpoint, handlerErr error) (checkpoint *client.Checkpoint) {
 	var last *client.Checkpoint
 	err := c.ScanParallel(t.Context(), client.ParallelOptions{Workers: 1, Checkpoint: resumed}, func(_ context.Context, page *client.Page) error {
 		last = page.Checkpoint()
 		return handlerErr
 	})
+	if handlerErr == nil && len(findRollbacks(t, c, cmp.Or(last, resumed))) > 0 {
+		handlerErr = client.ErrRolledBack
+	}
 	require.ErrorIs(t, err, handlerErr)
-	stored, err := json.Marshal(last)
+	stored, err := json.Marshal(cmp.Or(last, resumed))
 	require.NoError(t, cmp.Or(err, json.Unmarshal(stored, &checkpoint)))
 	return checkpoint
 }

@@ -57,7 +57,7 @@ func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*
 
 func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, group *sync.WaitGroup, pages chan<- *Page) (err error) {
 	checkPage := func(*Page) error { return nil }
-	if options.FailsOnRollback && options.Cut == "" && options.validate() == nil {
+	if options.checksRollbacks() && options.validate() == nil {
 		if checkPage, err = c.startScanMonitor(ctx, group, options.getInterval().Intersect(position.OfPrefix(options.Prefix))); err != nil {
 			return err
 		}

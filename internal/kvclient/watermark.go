@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"sync"
 	"time"
 
@@ -21,7 +22,8 @@ const (
 	fanOutPerNode = 2
 )
 
-// minRestoreDuration stands for the uptime in a reply without one. It spares a prompt answer of release 0.3.0 a witness.
+// minRestoreDuration is how long after the start the uptime of the answering replica suffices, which spares a healthy scan the
+// requests for witnesses. A later answer needs a majority: a paused leader may lack a write that the restored others had.
 const minRestoreDuration = watermark.InitialTimeout + 2*initialWatermarkDelay
 
 // WatermarkObserver receives the watermark of every page and write reply, concurrently, before the
@@ -60,7 +62,7 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) (watermark.Wate
 		Interval: interval, RecoveryEpoch: sent.RecoveryEpoch, MinVersion: sent.NextVersion, NextVersion: sent.NextVersion, SendTime: attempt.startTime,
 		IsReadOnly: sent.IsReadOnly, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
 		IsHeadShared: sent.IsHeadShared, HeadPosition: interval.Start, MaxRecoveryTime: maxRecoveryTime,
-		MaxBootTime: computeMaxBootTime(cmp.Or(sent.Uptime, int64(minRestoreDuration))),
+		MaxBootTime: computeMaxBootTime(min(cmp.Or(sent.Uptime, math.MaxInt64), int64(minRestoreDuration))),
 	}, nil
 }
 

@@ -125,8 +125,8 @@ func (c *Client) findStartTime(ctx context.Context, start watermark.Start) (star
 	return startTime, err
 }
 
-// ListUnwitnessed returns the parts of intervals whose disks may all have been restored since start: every
-// part unless HasWitness, and otherwise the partitions none of whose voters has been up since start.
+// ListUnwitnessed returns the parts of intervals that may have lost a write from before start: every part unless HasWitness,
+// and otherwise the partitions without a majority of voters that have been up since start. Such a majority has every acknowledged write.
 func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, intervals []position.Interval) (unwitnessed []position.Interval, err error) {
 	if len(intervals) == 0 {
 		return nil, nil
@@ -136,17 +136,23 @@ func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, int
 	} else if start.Time.IsZero() {
 		return intervals, nil
 	}
-	var pending []unwitnessedPart
+	var pending []*unwitnessedPart
 	listCandidates := func() []*pb.NodeRecord {
-		pending = c.divideByVoters(intervals)
+		pending, unwitnessed = c.divideByVoters(intervals), nil
 		return slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
-			return !slices.ContainsFunc(pending, func(part unwitnessedPart) bool { return part.findVoterOn(node.Id) != nil })
+			return !slices.ContainsFunc(pending, func(part *unwitnessedPart) bool { return part.findVoterOn(node.Id) != nil })
 		})
 	}
 	err = c.searchUptimes(ctx, listCandidates, func(uptime nodeUptime) bool {
-		if _, isCovered := uptime.locateStart(start); isCovered {
-			pending = slices.DeleteFunc(pending, func(part unwitnessedPart) bool { return part.hasWitness(uptime, start) })
-		}
+		pending = slices.DeleteFunc(pending, func(part *unwitnessedPart) bool {
+			part.addUptime(uptime, start)
+			majority := len(part.voters)/2 + 1
+			isUnwitnessed := len(part.voters)-part.nonWitnessCount < majority
+			if isUnwitnessed {
+				unwitnessed = append(unwitnessed, part.interval)
+			}
+			return isUnwitnessed || part.witnessCount >= majority
+		})
 		return len(pending) == 0
 	})
 	if err != nil {
@@ -161,30 +167,40 @@ func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, int
 // unwitnessedPart is a part of one partition.
 type unwitnessedPart struct {
 	interval position.Interval
-	voters   []*pb.Member
+	// voters is empty if the client has no route.
+	voters []*pb.Member
+	// witnessCount and nonWitnessCount count the voters that have answered.
+	witnessCount, nonWitnessCount int
 }
 
-func (p unwitnessedPart) findVoterOn(nodeID uint64) *pb.Member {
+func (p *unwitnessedPart) findVoterOn(nodeID uint64) *pb.Member {
 	return (&pb.Descriptor{Members: p.voters}).FindMemberOnNode(nodeID)
 }
 
-// hasWitness reports whether the node of uptime, which covers start, has a voter that has been a witness since then.
-func (p unwitnessedPart) hasWitness(uptime nodeUptime, start watermark.Start) bool {
+// addUptime counts the voter, if any, on the node of uptime.
+func (p *unwitnessedPart) addUptime(uptime nodeUptime, start watermark.Start) {
 	voter := p.findVoterOn(uptime.nodeID)
+	if voter == nil {
+		return
+	}
+	_, isCovered := uptime.locateStart(start)
 	duration := voter.LimitUptime(uptime.id, uptime.duration)
-	return voter != nil && (duration == uptime.duration || start.Follows(computeMaxBootTime(int64(duration))))
+	if isCovered && (duration == uptime.duration || start.Follows(computeMaxBootTime(int64(duration)))) {
+		p.witnessCount++
+	} else {
+		p.nonWitnessCount++
+	}
 }
 
-// divideByVoters omits a partition that a recovery has just rebuilt, since its route no longer names the nodes that had its writes.
-// It also omits one with a voter of release 0.3.0, which reports no uptime.
-func (c *Client) divideByVoters(intervals []position.Interval) (parts []unwitnessedPart) {
+// divideByVoters omits a partition with a voter of release 0.3.0, which reports no uptime.
+func (c *Client) divideByVoters(intervals []position.Interval) (parts []*unwitnessedPart) {
 	lacksUptime := func(voter *pb.Member) bool {
 		return c.GetFeatureLevel() < feature.Level2 && feature.Level(c.table.GetNode(voter.NodeId).GetSupportedFeatureLevel()) < feature.Level2
 	}
 	for _, interval := range intervals {
 		for part, route := range c.divideByRoute(interval) {
-			if route != nil && len(route.Partition.ListVoters()) >= pb.ReplicationFactor && !slices.ContainsFunc(route.Partition.ListVoters(), lacksUptime) {
-				parts = append(parts, unwitnessedPart{part, route.Partition.ListVoters()})
+			if voters := route.GetPartition().ListVoters(); !slices.ContainsFunc(voters, lacksUptime) {
+				parts = append(parts, &unwitnessedPart{interval: part, voters: voters})
 			}
 		}
 	}
@@ -212,5 +228,5 @@ func (c *Client) searchUptimes(ctx context.Context, listCandidates func() []*pb.
 	}
 }
 
-var errNoWitness error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a partition was unavailable at the start, so a node that has not rebooted since must "+
-	"rule out a restore of its disks; nodes of release 0.3.0 cannot. Start the silent nodes, or start again")
+var errNoWitness error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a partition was unavailable at the start, so a majority of its voters must "+
+	"show that they have not rebooted since, to rule out a restore of its disks. Start the silent nodes, or start again")

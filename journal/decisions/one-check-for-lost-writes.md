@@ -17,7 +17,7 @@ Three things are left.
 | --- | --- | --- |
 | Did an operator accept a loss? | The recovery epoch | An equality test |
 | Does the partition still have what I saw? | The head | The partition |
-| Were its disks restored before its first answer? | An uptime that covers the start | A voter of the partition |
+| Were its disks restored before its first answer? | An uptime that covers the start | A majority of the voters of the partition |
 
 `watermark.Set` holds that state without I/O, and `watermark.Monitor` sends the requests. Scans, `FindRollbacks` and the jobs differ only in which rollbacks fail them.
 A check that is still due stays in the set, so a checkpoint can be taken at any moment. The gateway packs heads and witnesses into strings, and Python passes those on.
@@ -47,7 +47,7 @@ Rejected: a save when a witness is requested, which does nothing for a scan that
 | Store a moment of each of the five uptimes: its ID plus its duration | Chosen. The size is unchanged. Any of the five later tells how long ago the start was, and each voter's uptime is compared with that |
 | Require a majority of the voters | It is what excludes every loss. But a partition is usually silent because two of its machines are rebooting, and each such scan would fail |
 
-So one voter suffices. If that voter lacks the write and the other two are restored, all replies are those of a reboot of the two, in which the scan must continue
+So one voter sufficed in 0.4.0; [a majority](../bugs/waiting-scan-misses-a-restore.md) has since replaced that, and the rule for added voters below. If that voter lacks the write and the other two are restored, all replies are those of a reboot of the two, in which the scan must continue
 (`TestVoterThatLacksALostWriteIsAWitnessOfAnUnavailablePartition`). The same holds for a voter whose memory was restored, which is as if paused, and for an idle one whose restored disk equals its present one.
 These are cases of the fault model. The scan has seen none of the lost writes, and returns what a scan that started after the restore would.
 
@@ -101,6 +101,6 @@ The reader has seen none of the lost writes, and returns what a start after the 
 
 ## Costs and limits
 
-- A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
-- Any node is still a witness for a partition with a [voter of 0.3.0](#nodes-of-release-030), and for one that a recovery has just reduced to fewer than three voters.
+- A reboot of most voters of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
+- Any node is still a witness for a partition with a [voter of 0.3.0](#nodes-of-release-030).
 - An idle node writes one small file every 5 s.

@@ -42,6 +42,7 @@ func (i *injector) ensureImage(node *localcluster.Node) {
 func (i *injector) restoreImage(node *localcluster.Node, image string) {
 	i.killNode(node)
 	require.NoError(i.t, os.RemoveAll(node.DataDirectory))
+	i.workload.uptimeLossTime.Store(faultInProgress)
 	require.NoError(i.t, os.CopyFS(node.DataDirectory, os.DirFS(image)))
 	i.rebootAtRandom(node)
 }
@@ -111,6 +112,7 @@ func (i *injector) emptyDisk(nodes []*localcluster.Node) {
 	node := i.chooseLosingNode(nodes)
 	i.killNode(node)
 	require.NoError(i.t, os.RemoveAll(node.DataDirectory))
+	i.workload.uptimeLossTime.Store(faultInProgress)
 	i.startNode(node)
 }
 
@@ -124,6 +126,7 @@ func (i *injector) corruptDisk(nodes []*localcluster.Node) {
 	}
 	suffix := pickRandom(".blocks", ".blocks", ".sst", "")
 	// A running node removes files meanwhile, so errors only skip a file.
+	i.workload.uptimeLossTime.Store(faultInProgress)
 	_ = filepath.WalkDir(filepath.Join(node.DataDirectory, "v1"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && (filepath.Ext(path) == suffix || (rand.N(8) == 0 && suffix == "")) {
 			_ = flipRandomBit(path)

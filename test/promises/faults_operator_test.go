@@ -20,6 +20,7 @@ func (i *injector) useWrongDirectory(nodes []*localcluster.Node) {
 	ownDirectory := node.DataDirectory
 	i.stopNode(node)
 	node.DataDirectory = i.t.TempDir()
+	i.workload.uptimeLossTime.Store(faultInProgress)
 	i.startNode(node)
 	if rand.N(2) == 0 {
 		testcluster.WaitUntilReady(i.t, node)

@@ -77,6 +77,7 @@ func (i *injector) restartAllButOne(nodes []*localcluster.Node) {
 func (i *injector) rebootAllButOneAndRecover(nodes []*localcluster.Node) {
 	absent := i.chooseLosingNode(nodes)
 	i.stopAll(nodes, (*localcluster.Node).Kill)
+	i.workload.uptimeLossTime.Store(faultInProgress)
 	for _, node := range nodes[1:] {
 		require.NoError(i.t, os.RemoveAll(node.GetRuntimeDirectory()))
 		i.startNode(node)

@@ -72,6 +72,7 @@ func (i *injector) injectFault(f fault) {
 	f.inject(i, nodes)
 	i.endWaitAfterIdentityLoss(identityLossCount)
 	i.waitUntilHealthy()
+	i.workload.uptimeLossTime.CompareAndSwap(faultInProgress, int64(i.workload.readClock()))
 }
 
 func (i *injector) waitDuringFault() { time.Sleep(rand.N(i.maxFaultDuration)) }
@@ -92,6 +93,7 @@ func (i *injector) rebootAtRandom(node *localcluster.Node) {
 		i.t.Logf("%s: reboot of %s", i.workload.readClock(), node.Address)
 		require.NoError(i.t, os.RemoveAll(node.GetRuntimeDirectory()))
 		i.workload.addCount("reboots", 1)
+		i.workload.uptimeLossTime.Store(faultInProgress)
 		i.rebootedNodes[node] = true
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/client"
@@ -55,6 +57,16 @@ type workload struct {
 	goClients []*client.Client
 	// runKeys is in position order, and disjoint from mutableKeys.
 	mutableKeys, runKeys []*keyHistory
+	// uptimeLossTime is faultInProgress, or the clock at the end of the last fault that has rebooted a node or changed its disk.
+	uptimeLossTime atomic.Int64
+}
+
+const faultInProgress = math.MaxInt64
+
+// isRollbackExplained reports whether err is a possible loss, by a reboot or a recovery, that a fault since start can have caused.
+// No fault loses a write, so a certain loss is never explained.
+func (w *workload) isRollbackExplained(err error, start time.Duration) bool {
+	return errors.Is(err, client.ErrRolledBack) && !strings.Contains(err.Error(), "its versions went back") && w.uptimeLossTime.Load() > int64(start)
 }
 
 func pickRandom[T any](choices ...T) T { return choices[rand.N(len(choices))] }
@@ -281,7 +293,7 @@ func (w *workload) scanInParallel(ctx context.Context, options scanOptions) {
 	var mu sync.Mutex
 	var intervals []position.Interval
 	var stored []byte
-	for ctx.Err() == nil {
+	for start := w.readClock(); ctx.Err() == nil; {
 		parallel := client.ParallelOptions{ScanOptions: options.buildGoOptions(), Workers: 1 + rand.N(6)}
 		if stored != nil {
 			if err := json.Unmarshal(stored, &parallel.Checkpoint); err != nil {
@@ -304,6 +316,12 @@ func (w *workload) scanInParallel(ctx context.Context, options scanOptions) {
 			}
 			return err
 		})
+		if rollback, isRollback := errors.AsType[*client.RollbackError](err); isRollback && w.isRollbackExplained(err, start) {
+			w.addCount("parallel scans that report a possible loss", 1)
+			if stored, err = json.Marshal(rollback.Checkpoint); err == nil {
+				continue
+			}
+		}
 		if w.classifyOutcome(s, "parallel scan", classifyGoError(err)) == outcomeOK {
 			w.checkCoverage(intervals, options)
 			return

@@ -26,6 +26,9 @@ type partialRestore struct {
 	isFirstVoterBehind bool
 	// movesVoter replaces the first voter after the restore.
 	movesVoter bool
+	// leaderIndex is the voter that leads during that move. With movesLastVoter, the move replaces the last voter.
+	leaderIndex    int
+	movesLastVoter bool
 }
 
 // runAcrossPartialRestore starts a history, a checkpoint and a job while the first partition is unavailable, and then restores
@@ -67,7 +70,7 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		require.False(t, history.IsComplete)
 		var checkpoint *kvclient.Checkpoint
 		errStopped := errors.New("the handler has stopped the scan")
-		require.ErrorIs(t, c.Store.ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: 1, FetchesInitialWatermarks: true},
+		require.ErrorIs(t, c.Store.ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: 1, ScanOptions: kvclient.ScanOptions{FailsOnRollback: true}},
 			func(_ context.Context, page *kvclient.Page) error {
 				checkpoint = page.Checkpoint()
 				return errStopped
@@ -84,7 +87,8 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		c.StartNodes(voterIDs...)
 		c.WaitForHealthyPartitions()
 		if restore.movesVoter {
-			c.MovePartition(partitions[index].ID, voterIDs[0], 1)
+			c.TransferLeadership(partitions[index].ID, voterIDs[restore.leaderIndex])
+			c.MovePartition(partitions[index].ID, map[bool]uint64{false: voterIDs[0], true: voterIDs[2]}[restore.movesLastVoter], 1)
 			time.Sleep(time.Minute) // The client learns of the move.
 		}
 		_, err = c.Store.Get(t.Context(), key)
@@ -118,7 +122,7 @@ func holdLevel(config *server.Config) {
 
 func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel2(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3}, holdLevel))
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}, holdLevel))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 1}, holdLevel))
 }
 
 func TestHistoryFailsAfterARestoreOfAnUnavailablePartitionWithAVoterOfTheLastRelease(t *testing.T) {
@@ -131,20 +135,31 @@ func TestVoterThatIsAddedAfterARestoreIsNoWitness(t *testing.T) {
 
 func TestVoterThatIsAddedAtFeatureLevel2AfterARestoreIsNoWitness(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 3, movesVoter: true}, holdLevel))
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}, holdLevel))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 1, movesVoter: true}, holdLevel))
 }
 
-// The leader, which has not rebooted, is the only witness until it is replaced.
+// The first two voters have not rebooted, and one of them is replaced.
 func TestVoterThatReplacesAWitnessIsAWitness(t *testing.T) {
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, movesVoter: true}))
+	for leaderIndex := range 3 {
+		require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 1, movesVoter: true, leaderIndex: leaderIndex}))
+	}
 }
 
-// Every node is as if the put had never been sent, and two machines had rebooted. The readers have not seen the put.
+func TestVoterThatALeaderWithoutALostWriteAddsIsNoWitness(t *testing.T) {
+	restore := partialRestore{restoredCount: 2, isFirstVoterBehind: true, movesVoter: true, movesLastVoter: true}
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, restore))
+}
+
+// It is no majority, so the loss is reported.
 func TestVoterThatLacksALostWriteIsAWitnessOfAnUnavailablePartition(t *testing.T) {
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, isFirstVoterBehind: true}))
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2, isFirstVoterBehind: true}))
 }
 
-// The third voter has the write, so nothing is lost.
-func TestOneVoterThatHasNotRebootedIsAWitnessOfAnUnavailablePartition(t *testing.T) {
-	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}))
+// The third voter has the write, so nothing is lost, but every reply is as if it lacked one.
+func TestOneVoterThatHasNotRebootedIsNoSufficientWitness(t *testing.T) {
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, partialRestore{restoredCount: 2}))
+}
+
+func TestMajorityOfVotersThatHasNotRebootedRulesOutARestore(t *testing.T) {
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 1}))
 }

@@ -169,7 +169,8 @@ func TestHistoriesShowARestoreOfAPartitionThatWasUnavailable(t *testing.T) {
 		require.Len(c, histories, 1)
 		require.Equal(c, position.All(), histories[0].Interval)
 		require.False(c, histories[0].IsComplete)
-		require.Equal(c, http.StatusOK, c.verifyHistory(histories[0].History))
+		status, _ := c.Send(c.Nodes[0], http.MethodGet, "/v1/histories/verify?history="+histories[0].History)
+		require.Equal(c, http.StatusServiceUnavailable, status, "while most voters are down")
 		return func() bool {
 			status := c.verifyHistory(histories[0].History)
 			require.Contains(c, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
@@ -182,7 +183,7 @@ func TestFindRollbacksNamesARestoredPartitionThatWasUnavailable(t *testing.T) {
 	require.True(t, runAcrossRestore(t, func(c *recoveryCluster) func() bool {
 		var checkpoint *kvclient.Checkpoint
 		errStopped := errors.New("the handler has stopped the scan")
-		options := kvclient.ParallelOptions{Workers: 1, FetchesInitialWatermarks: true}
+		options := kvclient.ParallelOptions{Workers: 1, ScanOptions: kvclient.ScanOptions{FailsOnRollback: true}}
 		require.ErrorIs(c, c.Store.ScanParallel(c.Context(), options, func(_ context.Context, page *kvclient.Page) error {
 			checkpoint = page.Checkpoint()
 			return errStopped

@@ -43,6 +43,9 @@ type machine struct {
 	faultEndTime time.Time
 	// markers survives a process and a change of the disk, but not a power loss.
 	markers *lineage.MemoryMarkers
+	// isUptimeEnded lasts from a reboot until the next start, and startedDiskID is the diskID of the last start.
+	isUptimeEnded bool
+	startedDiskID int64
 	// maxFeatureLevel is that of the binary of the next start.
 	maxFeatureLevel feature.Level
 	// process is nil while the machine is down.
@@ -87,6 +90,10 @@ func (m *machine) start() {
 	m.process, p.invariants = p, s.invariants.StartProcess(m.name, m.diskID)
 	m.fences.Store(&p.fences)
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
+	if m.isUptimeEnded || m.startedDiskID != m.diskID {
+		s.lastUptimeStart.Store(time.Now().UnixNano())
+	}
+	m.isUptimeEnded, m.startedDiskID = false, m.diskID
 	maxFeatureLevel := uint32(m.maxFeatureLevel)
 	config := server.Config{
 		ClusterName:   cmp.Or(s.clusterID, "simulation"),
@@ -155,6 +162,7 @@ func (m *machine) terminate() {
 func (m *machine) reboot(keptShare float64) {
 	m.markers, m.disk = &lineage.MemoryMarkers{}, m.disk.CloneAfterPowerLoss(keptShare)
 	m.hasRebooted.Store(true)
+	m.isUptimeEnded = true
 }
 
 func (m *machine) kill() { m.crash(crashKill) }

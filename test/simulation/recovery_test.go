@@ -13,6 +13,7 @@ import (
 func (s *simulation) recoverCluster(ctx context.Context, machines []*machine, options admin.RecoverOptions) error {
 	operator := s.newAdmin("operator-of-recoveries", machines...)
 	defer operator.Close()
+	s.hasRunRecovery.Store(true)
 	result, err := operator.RecoverCluster(ctx, options)
 	s.logger.Info("admin recover ended", "result", formatJSON(result), "error", err)
 	if result == nil {

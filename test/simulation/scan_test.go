@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -101,7 +103,7 @@ func (w *workload) scanInParallel(ctx context.Context, c *client.Client, options
 	r := w.beginScan(options)
 	var mu sync.Mutex
 	var checkpoint *client.Checkpoint
-	for {
+	for startTime := time.Now(); ; {
 		parallel := client.ParallelOptions{ScanOptions: options, Workers: 1 + w.random.IntN(4), Checkpoint: checkpoint}
 		err := c.ScanParallel(ctx, parallel, func(ctx context.Context, page *client.Page) error {
 			if !sleep(ctx, drawDuration(w.random, 3*maxPageThinkTime)) || w.random.IntN(40) == 0 {
@@ -118,10 +120,27 @@ func (w *workload) scanInParallel(ctx context.Context, c *client.Client, options
 			checkpoint = next
 			return nil
 		})
+		if w.isRollbackExplained(err, startTime) {
+			_ = r.finish(err)
+			w.count("scans that report a possible loss")
+			return w.scanInParallel(ctx, c, options)
+		}
 		if !errors.Is(err, errInterrupted) || ctx.Err() != nil {
 			return r.finish(err)
 		}
 	}
+}
+
+// isRollbackExplained reports whether err is a rollback of a scan from startTime, whose cause a fault has provided.
+func (w *workload) isRollbackExplained(err error, startTime time.Time) bool {
+	const maxStartDuration = 10 * time.Second
+	switch {
+	case !errors.Is(err, client.ErrRolledBack):
+		return false
+	case strings.Contains(err.Error(), watermark.CauseReboot.String()):
+		return time.Unix(0, w.lastUptimeStart.Load()).Add(maxStartDuration).After(startTime)
+	}
+	return strings.Contains(err.Error(), watermark.CauseRecovery.String()) && w.hasRunRecovery.Load()
 }
 
 func intersectIntervals(first, second []position.Interval) (common []position.Interval) {

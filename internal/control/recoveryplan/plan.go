@@ -160,9 +160,21 @@ func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
 		RecoveryTimes: newest.GetRecoveryTimes(), Recoveries: append(slices.Clone(newest.GetRecoveries()), record), FailedChecks: newest.GetFailedChecks(),
 	}
 	if host != nil {
-		rebuilt.Partition.Members, rebuilt.LineageSequence = []*pb.Member{{ReplicaId: replicaID, NodeId: host.NodeId}}, host.LineageSequence
+		rebuilt.Partition.Members, rebuilt.LineageSequence = []*pb.Member{{ReplicaId: replicaID, NodeId: host.NodeId, UptimeBound: p.computeUptimeBound(host, newest)}}, host.LineageSequence
 	}
 	return rebuilt
+}
+
+// computeUptimeBound makes the only voter, on host, a witness for as long as a majority of the voters of former have been.
+func (p *planner) computeUptimeBound(host *pb.SealReport, former *pb.Descriptor) uint64 {
+	witnessedTime := former.MeasureMajorityTime(func(voter *pb.Member) time.Duration {
+		index, isPresent := slices.BinarySearchFunc(p.Reports, &pb.SealReport{NodeId: voter.NodeId}, compareNodeIDs)
+		if !isPresent {
+			return 0
+		}
+		return voter.LimitUptime(p.Reports[index].UptimeId, time.Duration(p.Reports[index].UptimeDuration))
+	})
+	return pb.ComputeUptimeBound(host.UptimeId, time.Duration(host.UptimeDuration), witnessedTime)
 }
 
 func (p *planner) choosePartitionID(part *part) uint64 {

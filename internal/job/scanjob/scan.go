@@ -22,8 +22,8 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// maxUnmonitoredLimit is the largest Limit that costs less than a request to every partition,
-// which the detection of rollbacks needs.
+// maxUnmonitoredLimit is the largest Limit that costs less than the request to every partition with which a
+// continuity.Monitor starts. Such a scan has the check of kvclient.ScanPages, which delays those requests.
 const maxUnmonitoredLimit = 1000
 
 // Format selects what a scan prints.
@@ -86,6 +86,8 @@ func Run(ctx context.Context, source job.Source, options Options) error {
 	if source.Cluster != nil && s.Selection.Cut == "" && (s.Limit == 0 || s.Limit > maxUnmonitoredLimit || s.Format == FormatArrow) {
 		monitor := s.startMonitor(ctx, source.Cluster)
 		defer monitor.Stop()
+	} else {
+		s.Selection.FailsOnRollback = true
 	}
 	format, err := s.startFormat()
 	if err != nil {
@@ -151,7 +153,7 @@ func (s *scan) printAll(ctx context.Context) (err error) {
 		return writeErr
 	}
 	count := int(s.printer.count.Load())
-	if errors.As(err, new(*continuity.RollbackError)) || errors.Is(err, kvclient.ErrCutLost) {
+	if errors.As(err, new(*continuity.RollbackError)) || errors.Is(err, kvclient.ErrRolledBack) || errors.Is(err, kvclient.ErrCutLost) {
 		return err
 	}
 	if err != nil && count > 0 && next != s.Selection.Interval.Start && s.Format != FormatCount {

@@ -102,8 +102,11 @@ type SealReport struct {
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Committed descriptors that spans lack: newer ones of their intervals, and those that removed the node's replicas.
 	KnownPartitions []*Descriptor `protobuf:"bytes,5,rep,name=known_partitions,json=knownPartitions,proto3" json:"known_partitions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's Uptime. Both are 0 from release 0.4.0.
+	UptimeId       uint64 `protobuf:"fixed64,60,opt,name=uptime_id,json=uptimeId,proto3" json:"uptime_id,omitempty"`
+	UptimeDuration int64  `protobuf:"varint,61,opt,name=uptime_duration,json=uptimeDuration,proto3" json:"uptime_duration,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SealReport) Reset() {
@@ -169,6 +172,20 @@ func (x *SealReport) GetKnownPartitions() []*Descriptor {
 		return x.KnownPartitions
 	}
 	return nil
+}
+
+func (x *SealReport) GetUptimeId() uint64 {
+	if x != nil {
+		return x.UptimeId
+	}
+	return 0
+}
+
+func (x *SealReport) GetUptimeDuration() int64 {
+	if x != nil {
+		return x.UptimeDuration
+	}
+	return 0
 }
 
 // HeldSpan is an interval of a node's records, as they are after the node's whole log, committed or not.
@@ -467,14 +484,16 @@ var File_internal_protocol_pb_recovery_plan_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_recovery_plan_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/pb/recovery_plan.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xf8\x01\n" +
+	"(internal/protocol/pb/recovery_plan.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xbe\x02\n" +
 	"\n" +
 	"SealReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x120\n" +
 	"\x05spans\x18\x02 \x03(\v2\x1a.telwick.internal.HeldSpanR\x05spans\x12)\n" +
 	"\x10lineage_sequence\x18\x03 \x01(\x04R\x0flineageSequence\x12+\n" +
 	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12G\n" +
-	"\x10known_partitions\x18\x05 \x03(\v2\x1c.telwick.internal.DescriptorR\x0fknownPartitions\"\xdb\x03\n" +
+	"\x10known_partitions\x18\x05 \x03(\v2\x1c.telwick.internal.DescriptorR\x0fknownPartitions\x12\x1b\n" +
+	"\tuptime_id\x18< \x01(\x06R\buptimeId\x12'\n" +
+	"\x0fuptime_duration\x18= \x01(\x03R\x0euptimeDuration\"\xdb\x03\n" +
 	"\bHeldSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x121\n" +

@@ -988,6 +988,8 @@ type ReplicaControl struct {
 	//	*ReplicaControl_Fork
 	//	*ReplicaControl_WitnessedTime
 	//	*ReplicaControl_UptimeBound
+	//	*ReplicaControl_WitnessProbe
+	//	*ReplicaControl_WitnessAnswer
 	Kind         isReplicaControl_Kind `protobuf_oneof:"kind"`
 	HealthReport *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	// With removal: the partition's splits. The recipient applies those in its log before it deletes its data.
@@ -1127,6 +1129,24 @@ func (x *ReplicaControl) GetUptimeBound() uint64 {
 	return 0
 }
 
+func (x *ReplicaControl) GetWitnessProbe() *Empty {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_WitnessProbe); ok {
+			return x.WitnessProbe
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaControl) GetWitnessAnswer() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_WitnessAnswer); ok {
+			return x.WitnessAnswer
+		}
+	}
+	return 0
+}
+
 func (x *ReplicaControl) GetHealthReport() *HealthReport {
 	if x != nil {
 		return x.HealthReport
@@ -1198,12 +1218,21 @@ type ReplicaControl_Fork struct {
 }
 
 type ReplicaControl_WitnessedTime struct {
-	// The nanoseconds for which the leader has been a witness. The added replica answers with its Member.uptime_bound.
+	// The nanoseconds for which a majority of the voters have been witnesses. The added replica answers with its Member.uptime_bound.
 	WitnessedTime int64 `protobuf:"varint,46,opt,name=witnessed_time,json=witnessedTime,proto3,oneof"`
 }
 
 type ReplicaControl_UptimeBound struct {
 	UptimeBound uint64 `protobuf:"fixed64,47,opt,name=uptime_bound,json=uptimeBound,proto3,oneof"`
+}
+
+type ReplicaControl_WitnessProbe struct {
+	// From feature level 3, the leader first asks each voter for the nanoseconds for which that has been a witness.
+	WitnessProbe *Empty `protobuf:"bytes,70,opt,name=witness_probe,json=witnessProbe,proto3,oneof"`
+}
+
+type ReplicaControl_WitnessAnswer struct {
+	WitnessAnswer int64 `protobuf:"varint,71,opt,name=witness_answer,json=witnessAnswer,proto3,oneof"`
 }
 
 func (*ReplicaControl_FenceProbeNonce) isReplicaControl_Kind() {}
@@ -1225,6 +1254,10 @@ func (*ReplicaControl_Fork) isReplicaControl_Kind() {}
 func (*ReplicaControl_WitnessedTime) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_UptimeBound) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_WitnessProbe) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_WitnessAnswer) isReplicaControl_Kind() {}
 
 type FenceAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1781,7 +1814,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
 	"\rstart_version\x18- \x01(\x04R\fstartVersion\x12\x1b\n" +
-	"\tend_index\x18. \x01(\x04R\bendIndex\"\xb0\x06\n" +
+	"\tend_index\x18. \x01(\x04R\bendIndex\"\x99\a\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +
@@ -1792,7 +1825,9 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12-\n" +
 	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12'\n" +
 	"\x0ewitnessed_time\x18. \x01(\x03H\x00R\rwitnessedTime\x12#\n" +
-	"\fuptime_bound\x18/ \x01(\x06H\x00R\vuptimeBound\x12C\n" +
+	"\fuptime_bound\x18/ \x01(\x06H\x00R\vuptimeBound\x12>\n" +
+	"\rwitness_probe\x18F \x01(\v2\x17.telwick.internal.EmptyH\x00R\fwitnessProbe\x12'\n" +
+	"\x0ewitness_answer\x18G \x01(\x03H\x00R\rwitnessAnswer\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplits\x12C\n" +
 	"\x10removal_branches\x18_ \x03(\v2\x18.telwick.internal.BranchR\x0fremovalBranches\x12%\n" +
@@ -1920,19 +1955,20 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	30, // 22: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
 	31, // 23: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
 	28, // 24: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
-	32, // 25: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	10, // 26: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	12, // 27: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
-	26, // 28: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	33, // 29: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 30: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	34, // 31: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 32: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 25: telwick.internal.ReplicaControl.witness_probe:type_name -> telwick.internal.Empty
+	32, // 26: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	10, // 27: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
+	12, // 28: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
+	26, // 29: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	33, // 30: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 31: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	34, // 32: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 33: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1956,6 +1992,8 @@ func file_internal_protocol_pb_replication_proto_init() {
 		(*ReplicaControl_Fork)(nil),
 		(*ReplicaControl_WitnessedTime)(nil),
 		(*ReplicaControl_UptimeBound)(nil),
+		(*ReplicaControl_WitnessProbe)(nil),
+		(*ReplicaControl_WitnessAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -106,6 +106,9 @@ func (m Marks) ExtendHeads() Marks {
 	return extended
 }
 
+// IsExtended reports whether m is from ExtendHeads.
+func (m Mark) IsExtended() bool { return m.Head.Version == math.MaxUint64 }
+
 // UnmarshalJSON checks the order.
 func (m *Marks) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*[]Mark)(m)); err != nil {

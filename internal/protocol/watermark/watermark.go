@@ -2,7 +2,7 @@
 //
 // Each reply carries the history value of its partition: a recovery epoch and a Head. The epoch changes when an
 // operator accepts a loss. A later request presents the head, and the partition answers whether it continues it.
-// A partition that first answers late has no earlier head, so a witness must rule out a restore of every disk.
+// A partition that first answers late has no earlier head, so a majority of its voters, as witnesses, must rule out a restore.
 //
 // Set tracks those values without I/O, and Monitor sends the requests that a Set calls for.
 package watermark
@@ -20,8 +20,8 @@ type Watermark struct {
 	Interval position.Interval
 	// RecoveryEpoch is 0, or the partition's epoch at the last recovery that may have lost writes.
 	RecoveryEpoch uint64
-	// MaxRecoveryTime and MaxBootTime are local times at or after that recovery, and the start of the answering
-	// node's uptime. Each is zero if it is unknown.
+	// MaxRecoveryTime and MaxBootTime are local times at or after that recovery, and the moment since which the answering
+	// replica alone rules out a restore. Each is zero if it is unknown.
 	MaxRecoveryTime, MaxBootTime time.Time
 	// MinVersion is the version counter at a moment after SendTime and before the request was served. NextVersion
 	// is also above every version in a page. Both are 0 in the watermark of a cached route.
@@ -47,7 +47,7 @@ const (
 	CauseRestore Cause = iota
 	// CauseRecovery is a change of the recovery epoch.
 	CauseRecovery
-	// CauseReboot is a first answer without a witness. The partition may be intact.
+	// CauseReboot is a first answer without enough witnesses. The partition may be intact.
 	CauseReboot
 )
 
@@ -56,7 +56,7 @@ func (c Cause) String() string {
 	return [...]string{
 		CauseRestore:  "its versions went back, as after a restore of every disk",
 		CauseRecovery: "it was recovered after a loss of replicas",
-		CauseReboot:   "it first answered after a reboot of the cluster or of all its voters, which cannot be told from a restore of every disk that holds it",
+		CauseReboot:   "it first answered after a reboot of the cluster or of most of its voters, which cannot be told from a restore of every disk that held a write",
 	}[c]
 }
 

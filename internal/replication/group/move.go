@@ -70,6 +70,7 @@ func (g *Group) advanceMove() {
 	}
 	if statemachine.GetMoveStage(descriptor) == statemachine.StageCatchingUp {
 		g.move.renewRequiredIndex(tick, g.commitIndex)
+		g.probeWitnesses()
 	}
 	status := g.getMoveStatus()
 	switch g.move.chooseStep(tick, status) {

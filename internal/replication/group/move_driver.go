@@ -59,6 +59,7 @@ type moveDriver struct {
 	isLearnerOutdated bool
 	// witnessBounds is by replica ID, and nil until it has an element.
 	witnessBounds map[uint64]witnessBound
+	witnessSurvey witnessSurvey
 }
 
 // moveStatus is what the leader observes about a move.
@@ -180,7 +181,10 @@ func (d *moveDriver) takeConfirmation(replicaID uint64) (isConfirmed bool) {
 	return index >= 0
 }
 
-func (d *moveDriver) endTerm() { clear(d.confirmableLearnerIDs[:]) }
+func (d *moveDriver) endTerm() {
+	clear(d.confirmableLearnerIDs[:])
+	d.witnessSurvey = witnessSurvey{}
+}
 
 func (d *moveDriver) setWitnessBound(replicaID uint64, bound witnessBound) {
 	if d.witnessBounds == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -68,9 +69,12 @@ func ReportStoredSpans(config Config) (*pb.SealReport, error) {
 }
 
 func newSpanReporter(config *Config, state *lineage.State) *spanReporter {
+	uptime := config.Marker.GetUptime()
 	return &spanReporter{
 		config: config, logs: storedLogs{log: config.Log}, lineage: state, states: map[uint64]pb.SpanState{},
-		report: &pb.SealReport{NodeId: config.NodeID, LineageSequence: state.GetBaseSequence()},
+		report: &pb.SealReport{
+			NodeId: config.NodeID, LineageSequence: state.GetBaseSequence(), UptimeId: uptime.ID, UptimeDuration: int64(time.Since(uptime.StartTime)),
+		},
 	}
 }
 

@@ -37,7 +37,7 @@ func (g *Gateway) newChangeCall(ctx context.Context, request *telwickv1.ScanChan
 		return scanCall{}, err
 	}
 	scope := watermark.NewScope(clusterID, request.Prefix)
-	changes := &kvclient.ChangeOptions{ClusterID: clusterID, Fallback: page.ProofUnchangedKeys}
+	changes := &kvclient.ChangeOptions{ClusterID: clusterID, Fallback: page.ProofUnchangedKeys, IsAppliedInPlace: true}
 	if request.Since != "" {
 		since, err := parseSince(request.Since, scope)
 		switch {

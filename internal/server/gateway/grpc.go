@@ -72,7 +72,8 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 		switch {
 		case isScanMethod(fullName):
 			description.Streams = append(description.Streams, g.newScanStream(method))
-		case fullName == telwickv1.KeyValue_Get_FullMethodName || fullName == telwickv1.KeyValue_GetMany_FullMethodName:
+		case fullName == telwickv1.KeyValue_Get_FullMethodName, fullName == telwickv1.KeyValue_GetMany_FullMethodName,
+			fullName == telwickv1.KeyValue_ListHistories_FullMethodName:
 			description.Streams = append(description.Streams, g.newGetStream(method))
 		default:
 			description.Methods = append(description.Methods, method)
@@ -105,21 +106,23 @@ var grpcMethods = map[string]struct {
 	// maxDecompressedSize admits every valid request.
 	maxDecompressedSize int
 }{
-	telwickv1.KeyValue_Get_FullMethodName:          {"get", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_GetMany_FullMethodName:      {"get_many", wire.RoleRead, maxGRPCGetManySize},
-	telwickv1.KeyValue_Put_FullMethodName:          {"put", wire.RoleWrite, limits.MaxValueSize + maxUnleasedSize},
-	telwickv1.KeyValue_Delete_FullMethodName:       {"delete", wire.RoleWrite, maxUnleasedSize},
-	telwickv1.KeyValue_DeletePrefix_FullMethodName: {"delete_prefix", wire.RoleWrite, maxUnleasedSize},
-	telwickv1.KeyValue_Batch_FullMethodName:        {"batch", wire.RoleWrite, maxGRPCRequestSize},
-	telwickv1.KeyValue_Scan_FullMethodName:         {"scan", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_ScanChanges_FullMethodName:  {"changes", wire.RoleRead, 2 * maxUnleasedSize},
-	telwickv1.KeyValue_CreateCut_FullMethodName:    {"create_cut", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_RenewCut_FullMethodName:     {"renew_cut", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_DeleteCut_FullMethodName:    {"delete_cut", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_AddHolds_FullMethodName:     {"add_holds", wire.RoleWrite, maxAddHoldsSize},
-	telwickv1.KeyValue_ListHolds_FullMethodName:    {"list_holds", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_RemoveHolds_FullMethodName:  {"remove_holds", wire.RoleAdmin, maxUnleasedSize},
-	telwickv1.KeyValue_ListCuts_FullMethodName:     {"list_cuts", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_Get_FullMethodName:           {"get", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_GetMany_FullMethodName:       {"get_many", wire.RoleRead, maxGRPCGetManySize},
+	telwickv1.KeyValue_Put_FullMethodName:           {"put", wire.RoleWrite, limits.MaxValueSize + maxUnleasedSize},
+	telwickv1.KeyValue_Delete_FullMethodName:        {"delete", wire.RoleWrite, maxUnleasedSize},
+	telwickv1.KeyValue_DeletePrefix_FullMethodName:  {"delete_prefix", wire.RoleWrite, maxUnleasedSize},
+	telwickv1.KeyValue_Batch_FullMethodName:         {"batch", wire.RoleWrite, maxGRPCRequestSize},
+	telwickv1.KeyValue_Scan_FullMethodName:          {"scan", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_ScanChanges_FullMethodName:   {"changes", wire.RoleRead, 2 * maxUnleasedSize},
+	telwickv1.KeyValue_ListHistories_FullMethodName: {"histories", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_VerifyHistory_FullMethodName: {"histories", wire.RoleRead, 2 * maxUnleasedSize},
+	telwickv1.KeyValue_CreateCut_FullMethodName:     {"create_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_RenewCut_FullMethodName:      {"renew_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_DeleteCut_FullMethodName:     {"delete_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_AddHolds_FullMethodName:      {"add_holds", wire.RoleWrite, maxAddHoldsSize},
+	telwickv1.KeyValue_ListHolds_FullMethodName:     {"list_holds", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_RemoveHolds_FullMethodName:   {"remove_holds", wire.RoleAdmin, maxUnleasedSize},
+	telwickv1.KeyValue_ListCuts_FullMethodName:      {"list_cuts", wire.RoleRead, maxUnleasedSize},
 }
 
 // interceptCall authorizes and measures a call, and converts its error. It serves Get and Scan
@@ -145,7 +148,9 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 		case *telwickv1.GetManyRequest:
 			response, err = g.callGetMany(ctx, caller, typed)
 		case *telwickv1.ScanRequest:
-			response, err = g.callScan(ctx, caller, scanCall{request: typed, encode: g.encodeProtoPage})
+			response, err = g.callScanRecords(ctx, caller, typed)
+		case *telwickv1.ListHistoriesRequest:
+			response, err = g.callListHistories(ctx, caller, typed)
 		case *telwickv1.ScanChangesRequest:
 			response, err = g.callScanChanges(ctx, caller, typed)
 		default:
@@ -159,7 +164,7 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 	return response, nil
 }
 
-// newGetStream serves the unary Get or GetMany as a stream of one message, so that its handler outlasts the queueing of the response.
+// newGetStream serves a unary call with a leasedResponse as a stream of one message, so that its handler outlasts the queueing of the response.
 func (g *Gateway) newGetStream(method grpc.MethodDesc) grpc.StreamDesc {
 	return grpc.StreamDesc{StreamName: method.MethodName, Handler: func(service any, stream grpc.ServerStream) error {
 		response, err := method.Handler(service, stream.Context(), nil, g.interceptCall)

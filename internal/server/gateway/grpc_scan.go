@@ -38,6 +38,14 @@ func isScanMethod(fullName string) bool {
 	return fullName == telwickv1.KeyValue_Scan_FullMethodName || fullName == telwickv1.KeyValue_ScanChanges_FullMethodName
 }
 
+func (g *Gateway) callScanRecords(ctx context.Context, caller grpcCaller, request *telwickv1.ScanRequest) (scanReply, error) {
+	call, err := g.newScanCall(ctx, request, g.encodeProtoPage)
+	if err != nil {
+		return scanReply{}, err
+	}
+	return g.callScan(ctx, caller, call)
+}
+
 func (g *Gateway) callScanChanges(ctx context.Context, caller grpcCaller, request *telwickv1.ScanChangesRequest) (scanReply, error) {
 	call, err := g.newChangeCall(ctx, request, func(response *telwickv1.ScanChangesResponse) (*[]byte, error) {
 		return g.encodeMessage(response)
@@ -62,7 +70,7 @@ func (g *Gateway) encodeProtoPage(page *kvclient.Page, metadata pageMetadata, yi
 	const maxRecordOverhead = 24
 	rest := &telwickv1.ScanResponse{
 		NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID,
-		NextAddress: metadata.nextOwner.GetAddress(), Recoveries: metadata.recoveries,
+		NextAddress: metadata.nextOwner.GetAddress(), Recoveries: metadata.recoveries, History: metadata.history,
 	}
 	size := proto.Size(rest)
 	for _, record := range page.Records {

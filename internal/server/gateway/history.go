@@ -13,6 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
 // A history is an opaque value that a caller presents later, and so notices a restore of every disk.
@@ -29,7 +30,7 @@ const (
 var (
 	errLostWrites error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
 	errRebooted   error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
-		"a partition was unavailable at the start of the scan, and its nodes or the witnesses have rebooted since, which cannot be told from a restore of every disk that holds it")
+		"a partition was unavailable at the start of the scan, and most of its voters or the witnesses have rebooted since, which cannot be told from a restore of every disk that held a write")
 )
 
 // fetchedWitnesses are those that the gateway puts into histories.
@@ -59,9 +60,30 @@ func (g *Gateway) getWitnesses(ctx context.Context, store *kvclient.Client) wate
 	return fetched
 }
 
-// verifyPageHistory is verifyHistory for the value of historyHeader.
+// newScanCall verifies request.History, and returns the call, without caller and coding, that answers request through encode.
+func (g *Gateway) newScanCall(ctx context.Context, request *telwickv1.ScanRequest, encode pageEncoder) (scanCall, error) {
+	if request.History == "" || request.Cut != "" { // No later loss of writes changes a cut.
+		return scanCall{request: request, encode: encode}, nil
+	}
+	if err := g.verifyPageHistory(ctx, request.History); err != nil {
+		return scanCall{}, err
+	}
+	var witnesses watermark.Witnesses
+	if store, err := g.getClient(); err == nil {
+		witnesses = g.getWitnesses(ctx, store)
+	}
+	return scanCall{request: request, hasHistory: true, encode: func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
+		metadata.history = request.History
+		if page.Watermark.IsHeadShared {
+			metadata.history = formatPageHistory(page.Watermark, page.ClusterID, witnesses)
+		}
+		return encode(page, metadata, yield)
+	}}, nil
+}
+
+// verifyPageHistory is verifyHistory for the history of a page.
 func (g *Gateway) verifyPageHistory(ctx context.Context, text string) error {
-	if text == "" || text == emptyHistory {
+	if text == emptyHistory {
 		return nil
 	}
 	h, err := parsePageHistory(text)
@@ -86,7 +108,7 @@ func (h seenHistory) isCompleteIn(interval position.Interval) bool {
 
 // verifyHistory fails if the cluster may have lost writes in interval that preceded h.
 //
-// A witness stands in for a partition without a head, and for one that gives no verdict within timeout.
+// Witnesses stand in for a partition without a head. In the history of a page, one also does for a partition that gives no verdict within timeout.
 // Without a witness, the available partitions outside interval can show a restore too.
 func (g *Gateway) verifyHistory(ctx context.Context, h seenHistory, interval position.Interval, timeout time.Duration) error {
 	store, err := g.getClient()
@@ -118,13 +140,12 @@ func (g *Gateway) verifyHistory(ctx context.Context, h seenHistory, interval pos
 		unwitnessed, err := store.ListUnwitnessed(witnessCtx, watermark.Start{Witnesses: h.witnesses}, h.listGaps(interval))
 		if len(unwitnessed) > 0 {
 			return errRebooted
+		} else if err != nil || h.isOfPage {
+			return err
 		}
+	} else if _, err := verifyAvailableHeads(ctx, store, others, timeout); err != nil {
 		return err
-	}
-	if _, err := verifyAvailableHeads(ctx, store, others, timeout); err != nil {
-		return err
-	}
-	if !isComplete && h.witnesses != (watermark.Witnesses{}) {
+	} else if !isComplete && h.witnesses != (watermark.Witnesses{}) {
 		return cmp.Or(witnessErr, errRebooted)
 	}
 	requests, ctx := errgroup.WithContext(ctx)

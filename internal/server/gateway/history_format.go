@@ -40,6 +40,8 @@ type seenHistory struct {
 	witnesses watermark.Witnesses
 	// marker, from release 0.3.0, is one of heads that a restore of any partition has lost, or zero.
 	marker watermark.SeenHead
+	// isOfPage is false for the history of a range, whose verification ends a scan.
+	isOfPage bool
 }
 
 // encodeWitnesses returns a head with version 0 for each witness.
@@ -81,9 +83,9 @@ func parsePageHistory(text string) (h seenHistory, err error) {
 	mark, scope, err := watermark.ParseToken(text)
 	clusterID, isHistory := strings.CutPrefix(string(scope), pageScopePrefix)
 	if err != nil || !isHistory || (!mark.Interval.IsEmpty() && !h.addPacked([]byte(mark.Interval.End.Key()))) {
-		return h, newInvalidError("%s is %.40q; expected %s, or the history of a page", historyHeader, text, emptyHistory)
+		return h, newInvalidError("history or %s is %.40q; expected %s, or the history of a page", historyHeader, text, emptyHistory)
 	}
-	h.clusterID, h.interval = clusterID, position.Interval{Start: mark.Interval.Start, End: position.End()}
+	h.clusterID, h.interval, h.isOfPage = clusterID, position.Interval{Start: mark.Interval.Start, End: position.End()}, true
 	h.heads = []watermark.SeenHead{{Interval: h.interval, RecoveryEpoch: mark.RecoveryEpoch, Head: mark.Head}}
 	return h, nil
 }
@@ -96,7 +98,7 @@ func (h seenHistory) formatRange(listTime time.Time) string {
 }
 
 func parseRangeHistory(text string) (h seenHistory, err error) {
-	errInvalid := newInvalidError("history is %.40q; expected one from /v1/histories", text)
+	errInvalid := newInvalidError("history is %.40q; expected one from /v1/histories or ListHistories", text)
 	rest, hasMarker := strings.CutPrefix(text, markerHistoryPrefix)
 	if !hasMarker && !strings.HasPrefix(text, rangeHistoryPrefix) {
 		return h, errInvalid

@@ -12,7 +12,6 @@ import (
 	"github.com/telwick/telwick/internal/encoding/contentcoding"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/watermark"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -21,29 +20,16 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	history := request.Header.Get(historyHeader)
-	if scanRequest.Cut != "" { // No later loss of writes changes a cut.
-		history = ""
-	}
-	if err := g.verifyPageHistory(request.Context(), history); err != nil {
+	scanRequest.History = request.Header.Get(historyHeader)
+	call, err := g.newScanCall(request.Context(), scanRequest, func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
+		buffer := g.buffers.Get(estimateJSONSize(page, metadata))
+		*buffer = appendJSONPage((*buffer)[:0], page, metadata, scanRequest.KeysOnly, yield)
+		return buffer, nil
+	})
+	if err != nil {
 		return err
 	}
-	var witnesses watermark.Witnesses
-	if store, err := g.getClient(); err == nil && history != "" {
-		witnesses = g.getWitnesses(request.Context(), store)
-	}
-	return g.servePage(response, request, scanCall{
-		request: scanRequest, hasHistory: history != "",
-		encode: func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
-			metadata.history = history
-			if history != "" && page.Watermark.IsHeadShared {
-				metadata.history = formatPageHistory(page.Watermark, page.ClusterID, witnesses)
-			}
-			buffer := g.buffers.Get(estimateJSONSize(page, metadata))
-			*buffer = appendJSONPage((*buffer)[:0], page, metadata, scanRequest.KeysOnly, yield)
-			return buffer, nil
-		},
-	})
+	return g.servePage(response, request, call)
 }
 
 func (g *Gateway) servePage(response http.ResponseWriter, request *http.Request, call scanCall) error {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,10 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
 const (
@@ -48,27 +50,37 @@ func (h seenHistory) listEntries(listTime time.Time) []rangeHistoryEntry {
 	return entries
 }
 
-// parseHistoryQuery returns the range and the timeout of request. It accepts the parameter history unless that is nil.
-func parseHistoryQuery(request *http.Request, maxTimeout time.Duration, history *string) (position.Interval, time.Duration, error) {
-	var parameters scanrange.Parameters
-	var timeoutMs uint32
-	queryErr := parseQuery(request.URL.RawQuery, func(name, value string) (err error) {
+// parseHistoryQuery accepts the parameter history only if isVerification is true.
+func parseHistoryQuery(query string, isVerification bool) (*telwickv1.VerifyHistoryRequest, error) {
+	request := &telwickv1.VerifyHistoryRequest{}
+	return request, parseQuery(query, func(name, value string) (err error) {
 		switch {
 		case name == "prefix":
-			parameters.Prefix = []byte(value)
+			request.Prefix = []byte(value)
 		case name == "segment":
-			parameters.Segment = value
+			request.Segment = value
 		case name == "timeout_ms":
-			timeoutMs, err = parseUpperBound(value)
-		case name == "history" && history != nil:
-			*history = value
+			request.TimeoutMs, err = parseUpperBound(value)
+		case name == "history" && isVerification:
+			request.History = value
 		default:
 			err = errors.New("expected prefix, segment or timeout_ms, or history in a verification")
 		}
 		return err
 	})
-	interval, err := parameters.Resolve()
-	return interval, time.Duration(lowerLimit(timeoutMs, int(maxTimeout.Milliseconds()))) * time.Millisecond, cmp.Or(queryErr, err)
+}
+
+// historyRequest holds the fields that a listing and a verification share.
+type historyRequest interface {
+	GetPrefix() []byte
+	GetSegment() string
+	GetTimeoutMs() uint32
+}
+
+// resolveHistoryRequest returns the range and the timeout of request.
+func resolveHistoryRequest(request historyRequest, maxTimeout time.Duration) (position.Interval, time.Duration, error) {
+	interval, err := scanrange.Parameters{Prefix: request.GetPrefix(), Segment: request.GetSegment()}.Resolve()
+	return interval, time.Duration(lowerLimit(request.GetTimeoutMs(), int(maxTimeout.Milliseconds()))) * time.Millisecond, err
 }
 
 // historyList is the response to /v1/histories.
@@ -79,35 +91,65 @@ type historyList struct {
 	// HasWitnesses tells that the histories also cover such a partition, unlike those of release 0.3.0.
 	HasWitnesses bool `json:"has_witnesses"`
 	// Recoveries holds those that preceded the request.
-	Recoveries json.RawMessage `json:"recoveries"`
+	Recoveries recoveryList `json:"recoveries"`
 }
 
-// serveHistories lists the histories of a range.
+type recoveryList []*telwickv1.Recovery
+
+// MarshalJSON gives the list the form that it has in a page.
+func (l recoveryList) MarshalJSON() ([]byte, error) { return appendJSONRecoveries(nil, l), nil }
+
 func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Request) error {
-	interval, timeout, err := parseHistoryQuery(request, watermark.InitialTimeout, nil)
+	query, err := parseHistoryQuery(request.URL.RawQuery, false)
 	if err != nil {
 		return err
 	}
-	routes, err := g.findRoutes(request.Context(), interval)
+	list, lease, err := g.listHistories(request.Context(), request.RemoteAddr, query)
 	if err != nil {
 		return err
-	}
-	lease := &lease{budget: g.batchMemory}
-	if size := int64(len(routes) * partitionHistoryCost); size > maxUnleasedSize {
-		if lease, err = g.batchMemory.acquire(request.Context(), request.RemoteAddr, 2*size); err != nil {
-			return err
-		}
 	}
 	defer lease.release()
-	list, err := g.fetchHistoryList(request.Context(), interval, routes, timeout)
-	if err != nil {
-		return err
-	}
 	body, err := json.Marshal(list)
 	if err == nil {
 		writeLeasedBody(response, getHTTPConn(request), jsonContentType, append(body, '\n'), lease)
 	}
 	return err
+}
+
+func (g *Gateway) callListHistories(ctx context.Context, caller grpcCaller, request *telwickv1.ListHistoriesRequest) (proto.Message, error) {
+	list, lease, err := g.listHistories(ctx, caller.address.String(), request)
+	if err != nil {
+		return nil, err
+	}
+	response := &telwickv1.ListHistoriesResponse{IsPartial: list.IsPartial, Recoveries: list.Recoveries}
+	for _, entry := range list.Histories {
+		response.Histories = append(response.Histories,
+			&telwickv1.RangeHistory{Start: entry.Start.Token(), End: entry.End.Token(), IsComplete: entry.IsComplete, History: entry.History})
+	}
+	return leasedResponse{Message: response, lease: lease, conn: caller.conn}, nil
+}
+
+// listHistories returns the histories of a range, and a lease that the caller must release unless there is an error.
+func (g *Gateway) listHistories(ctx context.Context, caller string, request historyRequest) (historyList, *lease, error) {
+	interval, timeout, err := resolveHistoryRequest(request, watermark.InitialTimeout)
+	if err != nil {
+		return historyList{}, nil, err
+	}
+	routes, err := g.findRoutes(ctx, interval)
+	if err != nil {
+		return historyList{}, nil, err
+	}
+	lease := &lease{budget: g.batchMemory}
+	if size := int64(len(routes) * partitionHistoryCost); size > maxUnleasedSize {
+		if lease, err = g.batchMemory.acquire(ctx, caller, 2*size); err != nil {
+			return historyList{}, nil, err
+		}
+	}
+	list, err := g.fetchHistoryList(ctx, interval, routes, timeout)
+	if err != nil {
+		lease.release()
+	}
+	return list, lease, err
 }
 
 // fetchHistoryList returns the heads of the partitions of interval that answer within timeout.
@@ -139,22 +181,33 @@ func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interv
 	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(listTime) })
 	return historyList{
 		Histories: h.listEntries(listTime), IsPartial: !unanswered.IsEmpty(), HasWitnesses: h.witnesses != watermark.Witnesses{},
-		Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
+		Recoveries: listRecoveries(routes, earlier...),
 	}, nil
 }
 
 func (g *Gateway) serveHistoryVerification(response http.ResponseWriter, request *http.Request) error {
-	var text string
-	interval, timeout, err := parseHistoryQuery(request, historyTimeout, &text)
-	if err != nil {
-		return err
-	}
-	history, err := parseRangeHistory(text)
+	query, err := parseHistoryQuery(request.URL.RawQuery, true)
 	if err == nil {
-		err = g.verifyHistory(request.Context(), history, interval, timeout)
+		err = g.verifyRangeHistory(request.Context(), query)
 	}
 	if err == nil {
 		writeBody(response, jsonContentType, []byte("{}\n"))
 	}
 	return err
+}
+
+func (s grpcService) VerifyHistory(ctx context.Context, request *telwickv1.VerifyHistoryRequest) (*telwickv1.VerifyHistoryResponse, error) {
+	return &telwickv1.VerifyHistoryResponse{}, s.gateway.verifyRangeHistory(ctx, request)
+}
+
+func (g *Gateway) verifyRangeHistory(ctx context.Context, request *telwickv1.VerifyHistoryRequest) error {
+	interval, timeout, err := resolveHistoryRequest(request, historyTimeout)
+	if err != nil {
+		return err
+	}
+	history, err := parseRangeHistory(request.History)
+	if err != nil {
+		return err
+	}
+	return g.verifyHistory(ctx, history, interval, timeout)
 }

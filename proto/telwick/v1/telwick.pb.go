@@ -860,7 +860,10 @@ type ScanRequest struct {
 	// Starts the range at the position of this key, which may be absent. If prefix has a whole {tag}, it must have the same.
 	StartKey []byte `protobuf:"bytes,66,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The ID of the cut to read. Empty means the live records.
-	Cut           string `protobuf:"bytes,65,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut string `protobuf:"bytes,65,opt,name=cut,proto3" json:"cut,omitempty"`
+	// "none" for the first page, and then the history of the previous response. The call fails with
+	// FAILED_PRECONDITION if the partition of that page has lost a write that preceded it. Empty checks nothing.
+	History       string `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +968,13 @@ func (x *ScanRequest) GetCut() string {
 	return ""
 }
 
+func (x *ScanRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1040,7 +1050,9 @@ type ScanResponse struct {
 	NextAddress string `protobuf:"bytes,5,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
 	// The recovered intervals that overlap this page or, without a token, the whole range. The cluster may have
 	// lost writes during a scan unless each lies inside one of its first response that has at least that epoch.
-	Recoveries    []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// For the next request. Empty unless the request has a history and no cut.
+	History       string `protobuf:"bytes,7,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1129,317 @@ func (x *ScanResponse) GetRecoveries() []*Recovery {
 	return nil
 }
 
+func (x *ScanResponse) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+type ListHistoriesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range, as in ScanRequest.
+	Segment string `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Prefix  []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Shortens the wait for an unavailable partition. 0 means 2 s.
+	TimeoutMs     uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoriesRequest) Reset() {
+	*x = ListHistoriesRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoriesRequest) ProtoMessage() {}
+
+func (x *ListHistoriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoriesRequest.ProtoReflect.Descriptor instead.
+func (*ListHistoriesRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListHistoriesRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *ListHistoriesRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ListHistoriesRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type ListHistoriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order. Together they cover the range.
+	Histories []*RangeHistory `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
+	// A partition did not answer. The histories then name nodes that can rule out its restore.
+	IsPartial bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	// The recoveries that preceded the call.
+	Recoveries    []*Recovery `protobuf:"bytes,3,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoriesResponse) Reset() {
+	*x = ListHistoriesResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoriesResponse) ProtoMessage() {}
+
+func (x *ListHistoriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoriesResponse.ProtoReflect.Descriptor instead.
+func (*ListHistoriesResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListHistoriesResponse) GetHistories() []*RangeHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *ListHistoriesResponse) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
+func (x *ListHistoriesResponse) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// RangeHistory says which writes up to 64 partitions had.
+type RangeHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start and the exclusive end, as tokens.
+	Start string `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   string `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// False if a partition of the interval gave no history.
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Opaque. Any node can verify it, also over HTTP, and it does not expire.
+	History       string `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeHistory) Reset() {
+	*x = RangeHistory{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeHistory) ProtoMessage() {}
+
+func (x *RangeHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeHistory.ProtoReflect.Descriptor instead.
+func (*RangeHistory) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RangeHistory) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *RangeHistory) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *RangeHistory) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *RangeHistory) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+type VerifyHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From ListHistories.
+	History string `protobuf:"bytes,1,opt,name=history,proto3" json:"history,omitempty"`
+	// The range to verify, as in ScanRequest.
+	Segment string `protobuf:"bytes,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	Prefix  []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Shortens the wait for an unavailable partition. 0 means 1 s.
+	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyHistoryRequest) Reset() {
+	*x = VerifyHistoryRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyHistoryRequest) ProtoMessage() {}
+
+func (x *VerifyHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyHistoryRequest.ProtoReflect.Descriptor instead.
+func (*VerifyHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *VerifyHistoryRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *VerifyHistoryRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *VerifyHistoryRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *VerifyHistoryRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type VerifyHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyHistoryResponse) Reset() {
+	*x = VerifyHistoryResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyHistoryResponse) ProtoMessage() {}
+
+func (x *VerifyHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyHistoryResponse.ProtoReflect.Descriptor instead.
+func (*VerifyHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{20}
+}
+
 // Recovery is an interval in which `cluster recover` may have lost writes.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1131,7 +1454,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1466,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1479,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{16}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recovery) GetStart() string {
@@ -1192,7 +1515,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1527,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1540,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{17}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Cut) GetId() string {
@@ -1253,7 +1576,7 @@ type CreateCutRequest struct {
 
 func (x *CreateCutRequest) Reset() {
 	*x = CreateCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1588,7 @@ func (x *CreateCutRequest) String() string {
 func (*CreateCutRequest) ProtoMessage() {}
 
 func (x *CreateCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1601,7 @@ func (x *CreateCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCutRequest.ProtoReflect.Descriptor instead.
 func (*CreateCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{18}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateCutRequest) GetTtl() *durationpb.Duration {
@@ -1306,7 +1629,7 @@ type RenewCutRequest struct {
 
 func (x *RenewCutRequest) Reset() {
 	*x = RenewCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1641,7 @@ func (x *RenewCutRequest) String() string {
 func (*RenewCutRequest) ProtoMessage() {}
 
 func (x *RenewCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1654,7 @@ func (x *RenewCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCutRequest.ProtoReflect.Descriptor instead.
 func (*RenewCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{19}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RenewCutRequest) GetId() string {
@@ -1357,7 +1680,7 @@ type DeleteCutRequest struct {
 
 func (x *DeleteCutRequest) Reset() {
 	*x = DeleteCutRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1692,7 @@ func (x *DeleteCutRequest) String() string {
 func (*DeleteCutRequest) ProtoMessage() {}
 
 func (x *DeleteCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1705,7 @@ func (x *DeleteCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCutRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCutRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{20}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteCutRequest) GetId() string {
@@ -1400,7 +1723,7 @@ type DeleteCutResponse struct {
 
 func (x *DeleteCutResponse) Reset() {
 	*x = DeleteCutResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1735,7 @@ func (x *DeleteCutResponse) String() string {
 func (*DeleteCutResponse) ProtoMessage() {}
 
 func (x *DeleteCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1748,7 @@ func (x *DeleteCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCutResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCutResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{21}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{26}
 }
 
 type ListCutsRequest struct {
@@ -1436,7 +1759,7 @@ type ListCutsRequest struct {
 
 func (x *ListCutsRequest) Reset() {
 	*x = ListCutsRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1771,7 @@ func (x *ListCutsRequest) String() string {
 func (*ListCutsRequest) ProtoMessage() {}
 
 func (x *ListCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[22]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1784,7 @@ func (x *ListCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCutsRequest.ProtoReflect.Descriptor instead.
 func (*ListCutsRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{22}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{27}
 }
 
 type ListCutsResponse struct {
@@ -1473,7 +1796,7 @@ type ListCutsResponse struct {
 
 func (x *ListCutsResponse) Reset() {
 	*x = ListCutsResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1808,7 @@ func (x *ListCutsResponse) String() string {
 func (*ListCutsResponse) ProtoMessage() {}
 
 func (x *ListCutsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[23]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1821,7 @@ func (x *ListCutsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCutsResponse.ProtoReflect.Descriptor instead.
 func (*ListCutsResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{23}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListCutsResponse) GetCuts() []*Cut {
@@ -1530,7 +1853,7 @@ type ScanChangesRequest struct {
 
 func (x *ScanChangesRequest) Reset() {
 	*x = ScanChangesRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1865,7 @@ func (x *ScanChangesRequest) String() string {
 func (*ScanChangesRequest) ProtoMessage() {}
 
 func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[24]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1878,7 @@ func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
 func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{24}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanChangesRequest) GetSince() string {
@@ -1640,7 +1963,7 @@ type ScanChangesResponse struct {
 
 func (x *ScanChangesResponse) Reset() {
 	*x = ScanChangesResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1975,7 @@ func (x *ScanChangesResponse) String() string {
 func (*ScanChangesResponse) ProtoMessage() {}
 
 func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[25]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1988,7 @@ func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
 func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{25}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanChangesResponse) GetRecords() []*Record {
@@ -1752,7 +2075,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2087,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[26]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2100,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{26}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hold) GetCaseId() string {
@@ -1811,7 +2134,7 @@ type AddHoldsRequest struct {
 
 func (x *AddHoldsRequest) Reset() {
 	*x = AddHoldsRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2146,7 @@ func (x *AddHoldsRequest) String() string {
 func (*AddHoldsRequest) ProtoMessage() {}
 
 func (x *AddHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[27]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2159,7 @@ func (x *AddHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHoldsRequest.ProtoReflect.Descriptor instead.
 func (*AddHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{27}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddHoldsRequest) GetHolds() []*Hold {
@@ -1854,7 +2177,7 @@ type AddHoldsResponse struct {
 
 func (x *AddHoldsResponse) Reset() {
 	*x = AddHoldsResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2189,7 @@ func (x *AddHoldsResponse) String() string {
 func (*AddHoldsResponse) ProtoMessage() {}
 
 func (x *AddHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[28]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2202,7 @@ func (x *AddHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHoldsResponse.ProtoReflect.Descriptor instead.
 func (*AddHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{28}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{33}
 }
 
 type ListHoldsRequest struct {
@@ -1894,7 +2217,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2229,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[29]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2242,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{29}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHoldsRequest) GetCaseId() string {
@@ -1948,7 +2271,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2283,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[30]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2296,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{30}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2008,7 +2331,7 @@ type RemoveHoldsRequest struct {
 
 func (x *RemoveHoldsRequest) Reset() {
 	*x = RemoveHoldsRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2343,7 @@ func (x *RemoveHoldsRequest) String() string {
 func (*RemoveHoldsRequest) ProtoMessage() {}
 
 func (x *RemoveHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[31]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2356,7 @@ func (x *RemoveHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHoldsRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{31}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveHoldsRequest) GetCaseId() string {
@@ -2062,7 +2385,7 @@ type RemoveHoldsResponse struct {
 
 func (x *RemoveHoldsResponse) Reset() {
 	*x = RemoveHoldsResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2397,7 @@ func (x *RemoveHoldsResponse) String() string {
 func (*RemoveHoldsResponse) ProtoMessage() {}
 
 func (x *RemoveHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[32]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2410,7 @@ func (x *RemoveHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHoldsResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{32}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RemoveHoldsResponse) GetRemovedCount() uint64 {
@@ -2174,7 +2497,7 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\x12R\x06values\x12%\n" +
 	"\x0efailed_indexes\x18\x03 \x03(\rR\rfailedIndexes\x12B\n" +
-	"\x0ffailure_reasons\x18\x04 \x03(\x0e2\x19.telwick.v1.FailureReasonR\x0efailureReasons\"\x82\x02\n" +
+	"\x0ffailure_reasons\x18\x04 \x03(\x0e2\x19.telwick.v1.FailureReasonR\x0efailureReasons\"\x9c\x02\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x18\n" +
@@ -2185,11 +2508,12 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1a\n" +
 	"\bcontains\x18\x10 \x01(\fR\bcontains\x12\x1b\n" +
 	"\tstart_key\x18B \x01(\fR\bstartKey\x12\x10\n" +
-	"\x03cut\x18A \x01(\tR\x03cut\"J\n" +
+	"\x03cut\x18A \x01(\tR\x03cut\x12\x18\n" +
+	"\ahistory\x18\b \x01(\tR\ahistory\"J\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe7\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x81\x02\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
@@ -2200,7 +2524,33 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\fnext_address\x18\x05 \x01(\tR\vnextAddress\x124\n" +
 	"\n" +
 	"recoveries\x18\x06 \x03(\v2\x14.telwick.v1.RecoveryR\n" +
-	"recoveries\"H\n" +
+	"recoveries\x12\x18\n" +
+	"\ahistory\x18\a \x01(\tR\ahistory\"g\n" +
+	"\x14ListHistoriesRequest\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xa4\x01\n" +
+	"\x15ListHistoriesResponse\x126\n" +
+	"\thistories\x18\x01 \x03(\v2\x18.telwick.v1.RangeHistoryR\thistories\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartial\x124\n" +
+	"\n" +
+	"recoveries\x18\x03 \x03(\v2\x14.telwick.v1.RecoveryR\n" +
+	"recoveries\"q\n" +
+	"\fRangeHistory\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\tR\ahistory\"\x81\x01\n" +
+	"\x14VerifyHistoryRequest\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\tR\ahistory\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\tR\asegment\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\x17\n" +
+	"\x15VerifyHistoryResponse\"H\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x14\n" +
@@ -2272,7 +2622,7 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x1fFAILURE_REASON_CONDITION_FAILED\x10\x01\x12\x1e\n" +
 	"\x1aFAILURE_REASON_NOT_INTEGER\x10\x02\x12\x1b\n" +
 	"\x17FAILURE_REASON_OVERFLOW\x10\x03\x12\x17\n" +
-	"\x13FAILURE_REASON_HELD\x10\x042\x83\b\n" +
+	"\x13FAILURE_REASON_HELD\x10\x042\xaf\t\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x12B\n" +
 	"\aGetMany\x12\x1a.telwick.v1.GetManyRequest\x1a\x1b.telwick.v1.GetManyResponse\x126\n" +
@@ -2280,7 +2630,9 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06Delete\x12\x19.telwick.v1.DeleteRequest\x1a\x1a.telwick.v1.DeleteResponse\x12Q\n" +
 	"\fDeletePrefix\x12\x1f.telwick.v1.DeletePrefixRequest\x1a .telwick.v1.DeletePrefixResponse\x12<\n" +
 	"\x05Batch\x12\x18.telwick.v1.BatchRequest\x1a\x19.telwick.v1.BatchResponse\x129\n" +
-	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponse\x12N\n" +
+	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponse\x12T\n" +
+	"\rListHistories\x12 .telwick.v1.ListHistoriesRequest\x1a!.telwick.v1.ListHistoriesResponse\x12T\n" +
+	"\rVerifyHistory\x12 .telwick.v1.VerifyHistoryRequest\x1a!.telwick.v1.VerifyHistoryResponse\x12N\n" +
 	"\vScanChanges\x12\x1e.telwick.v1.ScanChangesRequest\x1a\x1f.telwick.v1.ScanChangesResponse\x12:\n" +
 	"\tCreateCut\x12\x1c.telwick.v1.CreateCutRequest\x1a\x0f.telwick.v1.Cut\x128\n" +
 	"\bRenewCut\x12\x1b.telwick.v1.RenewCutRequest\x1a\x0f.telwick.v1.Cut\x12H\n" +
@@ -2303,7 +2655,7 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 }
 
 var file_telwick_v1_telwick_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_telwick_v1_telwick_proto_goTypes = []any{
 	(FailureReason)(0),            // 0: telwick.v1.FailureReason
 	(*GetRequest)(nil),            // 1: telwick.v1.GetRequest
@@ -2322,75 +2674,86 @@ var file_telwick_v1_telwick_proto_goTypes = []any{
 	(*ScanRequest)(nil),           // 14: telwick.v1.ScanRequest
 	(*Record)(nil),                // 15: telwick.v1.Record
 	(*ScanResponse)(nil),          // 16: telwick.v1.ScanResponse
-	(*Recovery)(nil),              // 17: telwick.v1.Recovery
-	(*Cut)(nil),                   // 18: telwick.v1.Cut
-	(*CreateCutRequest)(nil),      // 19: telwick.v1.CreateCutRequest
-	(*RenewCutRequest)(nil),       // 20: telwick.v1.RenewCutRequest
-	(*DeleteCutRequest)(nil),      // 21: telwick.v1.DeleteCutRequest
-	(*DeleteCutResponse)(nil),     // 22: telwick.v1.DeleteCutResponse
-	(*ListCutsRequest)(nil),       // 23: telwick.v1.ListCutsRequest
-	(*ListCutsResponse)(nil),      // 24: telwick.v1.ListCutsResponse
-	(*ScanChangesRequest)(nil),    // 25: telwick.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil),   // 26: telwick.v1.ScanChangesResponse
-	(*Hold)(nil),                  // 27: telwick.v1.Hold
-	(*AddHoldsRequest)(nil),       // 28: telwick.v1.AddHoldsRequest
-	(*AddHoldsResponse)(nil),      // 29: telwick.v1.AddHoldsResponse
-	(*ListHoldsRequest)(nil),      // 30: telwick.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),     // 31: telwick.v1.ListHoldsResponse
-	(*RemoveHoldsRequest)(nil),    // 32: telwick.v1.RemoveHoldsRequest
-	(*RemoveHoldsResponse)(nil),   // 33: telwick.v1.RemoveHoldsResponse
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*ListHistoriesRequest)(nil),  // 17: telwick.v1.ListHistoriesRequest
+	(*ListHistoriesResponse)(nil), // 18: telwick.v1.ListHistoriesResponse
+	(*RangeHistory)(nil),          // 19: telwick.v1.RangeHistory
+	(*VerifyHistoryRequest)(nil),  // 20: telwick.v1.VerifyHistoryRequest
+	(*VerifyHistoryResponse)(nil), // 21: telwick.v1.VerifyHistoryResponse
+	(*Recovery)(nil),              // 22: telwick.v1.Recovery
+	(*Cut)(nil),                   // 23: telwick.v1.Cut
+	(*CreateCutRequest)(nil),      // 24: telwick.v1.CreateCutRequest
+	(*RenewCutRequest)(nil),       // 25: telwick.v1.RenewCutRequest
+	(*DeleteCutRequest)(nil),      // 26: telwick.v1.DeleteCutRequest
+	(*DeleteCutResponse)(nil),     // 27: telwick.v1.DeleteCutResponse
+	(*ListCutsRequest)(nil),       // 28: telwick.v1.ListCutsRequest
+	(*ListCutsResponse)(nil),      // 29: telwick.v1.ListCutsResponse
+	(*ScanChangesRequest)(nil),    // 30: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),   // 31: telwick.v1.ScanChangesResponse
+	(*Hold)(nil),                  // 32: telwick.v1.Hold
+	(*AddHoldsRequest)(nil),       // 33: telwick.v1.AddHoldsRequest
+	(*AddHoldsResponse)(nil),      // 34: telwick.v1.AddHoldsResponse
+	(*ListHoldsRequest)(nil),      // 35: telwick.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),     // 36: telwick.v1.ListHoldsResponse
+	(*RemoveHoldsRequest)(nil),    // 37: telwick.v1.RemoveHoldsRequest
+	(*RemoveHoldsResponse)(nil),   // 38: telwick.v1.RemoveHoldsResponse
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	15, // 0: telwick.v1.GetManyResponse.records:type_name -> telwick.v1.Record
 	11, // 1: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
 	0,  // 2: telwick.v1.BatchResponse.failure_reasons:type_name -> telwick.v1.FailureReason
 	15, // 3: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
-	17, // 4: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
-	34, // 5: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
-	34, // 6: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
-	35, // 7: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
-	35, // 8: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
-	18, // 9: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
-	15, // 10: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	27, // 11: telwick.v1.AddHoldsRequest.holds:type_name -> telwick.v1.Hold
-	27, // 12: telwick.v1.ListHoldsResponse.holds:type_name -> telwick.v1.Hold
-	1,  // 13: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	3,  // 14: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
-	5,  // 15: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	7,  // 16: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	9,  // 17: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
-	12, // 18: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	14, // 19: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	25, // 20: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	19, // 21: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
-	20, // 22: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
-	21, // 23: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
-	23, // 24: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
-	28, // 25: telwick.v1.KeyValue.AddHolds:input_type -> telwick.v1.AddHoldsRequest
-	30, // 26: telwick.v1.KeyValue.ListHolds:input_type -> telwick.v1.ListHoldsRequest
-	32, // 27: telwick.v1.KeyValue.RemoveHolds:input_type -> telwick.v1.RemoveHoldsRequest
-	2,  // 28: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	4,  // 29: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
-	6,  // 30: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	8,  // 31: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	10, // 32: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
-	13, // 33: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	16, // 34: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	26, // 35: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	18, // 36: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
-	18, // 37: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
-	22, // 38: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
-	24, // 39: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
-	29, // 40: telwick.v1.KeyValue.AddHolds:output_type -> telwick.v1.AddHoldsResponse
-	31, // 41: telwick.v1.KeyValue.ListHolds:output_type -> telwick.v1.ListHoldsResponse
-	33, // 42: telwick.v1.KeyValue.RemoveHolds:output_type -> telwick.v1.RemoveHoldsResponse
-	28, // [28:43] is the sub-list for method output_type
-	13, // [13:28] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 4: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
+	19, // 5: telwick.v1.ListHistoriesResponse.histories:type_name -> telwick.v1.RangeHistory
+	22, // 6: telwick.v1.ListHistoriesResponse.recoveries:type_name -> telwick.v1.Recovery
+	39, // 7: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
+	39, // 8: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
+	40, // 9: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
+	40, // 10: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
+	23, // 11: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
+	15, // 12: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	32, // 13: telwick.v1.AddHoldsRequest.holds:type_name -> telwick.v1.Hold
+	32, // 14: telwick.v1.ListHoldsResponse.holds:type_name -> telwick.v1.Hold
+	1,  // 15: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	3,  // 16: telwick.v1.KeyValue.GetMany:input_type -> telwick.v1.GetManyRequest
+	5,  // 17: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	7,  // 18: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	9,  // 19: telwick.v1.KeyValue.DeletePrefix:input_type -> telwick.v1.DeletePrefixRequest
+	12, // 20: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	14, // 21: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	17, // 22: telwick.v1.KeyValue.ListHistories:input_type -> telwick.v1.ListHistoriesRequest
+	20, // 23: telwick.v1.KeyValue.VerifyHistory:input_type -> telwick.v1.VerifyHistoryRequest
+	30, // 24: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	24, // 25: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
+	25, // 26: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
+	26, // 27: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
+	28, // 28: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
+	33, // 29: telwick.v1.KeyValue.AddHolds:input_type -> telwick.v1.AddHoldsRequest
+	35, // 30: telwick.v1.KeyValue.ListHolds:input_type -> telwick.v1.ListHoldsRequest
+	37, // 31: telwick.v1.KeyValue.RemoveHolds:input_type -> telwick.v1.RemoveHoldsRequest
+	2,  // 32: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	4,  // 33: telwick.v1.KeyValue.GetMany:output_type -> telwick.v1.GetManyResponse
+	6,  // 34: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	8,  // 35: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	10, // 36: telwick.v1.KeyValue.DeletePrefix:output_type -> telwick.v1.DeletePrefixResponse
+	13, // 37: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	16, // 38: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	18, // 39: telwick.v1.KeyValue.ListHistories:output_type -> telwick.v1.ListHistoriesResponse
+	21, // 40: telwick.v1.KeyValue.VerifyHistory:output_type -> telwick.v1.VerifyHistoryResponse
+	31, // 41: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	23, // 42: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
+	23, // 43: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
+	27, // 44: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
+	29, // 45: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
+	34, // 46: telwick.v1.KeyValue.AddHolds:output_type -> telwick.v1.AddHoldsResponse
+	36, // 47: telwick.v1.KeyValue.ListHolds:output_type -> telwick.v1.ListHoldsResponse
+	38, // 48: telwick.v1.KeyValue.RemoveHolds:output_type -> telwick.v1.RemoveHoldsResponse
+	32, // [32:49] is the sub-list for method output_type
+	15, // [15:32] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -2407,7 +2770,7 @@ func file_telwick_v1_telwick_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,21 +25,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KeyValue_Get_FullMethodName          = "/telwick.v1.KeyValue/Get"
-	KeyValue_GetMany_FullMethodName      = "/telwick.v1.KeyValue/GetMany"
-	KeyValue_Put_FullMethodName          = "/telwick.v1.KeyValue/Put"
-	KeyValue_Delete_FullMethodName       = "/telwick.v1.KeyValue/Delete"
-	KeyValue_DeletePrefix_FullMethodName = "/telwick.v1.KeyValue/DeletePrefix"
-	KeyValue_Batch_FullMethodName        = "/telwick.v1.KeyValue/Batch"
-	KeyValue_Scan_FullMethodName         = "/telwick.v1.KeyValue/Scan"
-	KeyValue_ScanChanges_FullMethodName  = "/telwick.v1.KeyValue/ScanChanges"
-	KeyValue_CreateCut_FullMethodName    = "/telwick.v1.KeyValue/CreateCut"
-	KeyValue_RenewCut_FullMethodName     = "/telwick.v1.KeyValue/RenewCut"
-	KeyValue_DeleteCut_FullMethodName    = "/telwick.v1.KeyValue/DeleteCut"
-	KeyValue_ListCuts_FullMethodName     = "/telwick.v1.KeyValue/ListCuts"
-	KeyValue_AddHolds_FullMethodName     = "/telwick.v1.KeyValue/AddHolds"
-	KeyValue_ListHolds_FullMethodName    = "/telwick.v1.KeyValue/ListHolds"
-	KeyValue_RemoveHolds_FullMethodName  = "/telwick.v1.KeyValue/RemoveHolds"
+	KeyValue_Get_FullMethodName           = "/telwick.v1.KeyValue/Get"
+	KeyValue_GetMany_FullMethodName       = "/telwick.v1.KeyValue/GetMany"
+	KeyValue_Put_FullMethodName           = "/telwick.v1.KeyValue/Put"
+	KeyValue_Delete_FullMethodName        = "/telwick.v1.KeyValue/Delete"
+	KeyValue_DeletePrefix_FullMethodName  = "/telwick.v1.KeyValue/DeletePrefix"
+	KeyValue_Batch_FullMethodName         = "/telwick.v1.KeyValue/Batch"
+	KeyValue_Scan_FullMethodName          = "/telwick.v1.KeyValue/Scan"
+	KeyValue_ListHistories_FullMethodName = "/telwick.v1.KeyValue/ListHistories"
+	KeyValue_VerifyHistory_FullMethodName = "/telwick.v1.KeyValue/VerifyHistory"
+	KeyValue_ScanChanges_FullMethodName   = "/telwick.v1.KeyValue/ScanChanges"
+	KeyValue_CreateCut_FullMethodName     = "/telwick.v1.KeyValue/CreateCut"
+	KeyValue_RenewCut_FullMethodName      = "/telwick.v1.KeyValue/RenewCut"
+	KeyValue_DeleteCut_FullMethodName     = "/telwick.v1.KeyValue/DeleteCut"
+	KeyValue_ListCuts_FullMethodName      = "/telwick.v1.KeyValue/ListCuts"
+	KeyValue_AddHolds_FullMethodName      = "/telwick.v1.KeyValue/AddHolds"
+	KeyValue_ListHolds_FullMethodName     = "/telwick.v1.KeyValue/ListHolds"
+	KeyValue_RemoveHolds_FullMethodName   = "/telwick.v1.KeyValue/RemoveHolds"
 )
 
 // KeyValueClient is the client API for KeyValue service.
@@ -64,7 +66,12 @@ type KeyValueClient interface {
 	// detail with the failures, or a google.rpc.ErrorInfo detail whose reason is "not_atomic" if the tag spans partitions.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
+	// A token is only a position, so a scan of several pages needs ListHistories and VerifyHistory to notice lost writes.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// ListHistories returns the state of a range before its scan.
+	ListHistories(ctx context.Context, in *ListHistoriesRequest, opts ...grpc.CallOption) (*ListHistoriesResponse, error)
+	// VerifyHistory fails with FAILED_PRECONDITION if a restore may have lost writes that preceded a history. It reports no recovery.
+	VerifyHistory(ctx context.Context, in *VerifyHistoryRequest, opts ...grpc.CallOption) (*VerifyHistoryResponse, error)
 	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
 	ScanChanges(ctx context.Context, in *ScanChangesRequest, opts ...grpc.CallOption) (*ScanChangesResponse, error)
 	// CreateCut makes a consistent state that scans can read. It holds every write that was acknowledged before the call.
@@ -159,6 +166,26 @@ func (c *keyValueClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
 	err := c.cc.Invoke(ctx, KeyValue_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) ListHistories(ctx context.Context, in *ListHistoriesRequest, opts ...grpc.CallOption) (*ListHistoriesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHistoriesResponse)
+	err := c.cc.Invoke(ctx, KeyValue_ListHistories_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) VerifyHistory(ctx context.Context, in *VerifyHistoryRequest, opts ...grpc.CallOption) (*VerifyHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyHistoryResponse)
+	err := c.cc.Invoke(ctx, KeyValue_VerifyHistory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -267,7 +294,12 @@ type KeyValueServer interface {
 	// detail with the failures, or a google.rpc.ErrorInfo detail whose reason is "not_atomic" if the tag spans partitions.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
+	// A token is only a position, so a scan of several pages needs ListHistories and VerifyHistory to notice lost writes.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// ListHistories returns the state of a range before its scan.
+	ListHistories(context.Context, *ListHistoriesRequest) (*ListHistoriesResponse, error)
+	// VerifyHistory fails with FAILED_PRECONDITION if a restore may have lost writes that preceded a history. It reports no recovery.
+	VerifyHistory(context.Context, *VerifyHistoryRequest) (*VerifyHistoryResponse, error)
 	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
 	ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error)
 	// CreateCut makes a consistent state that scans can read. It holds every write that was acknowledged before the call.
@@ -318,6 +350,12 @@ func (UnimplementedKeyValueServer) Batch(context.Context, *BatchRequest) (*Batch
 }
 func (UnimplementedKeyValueServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKeyValueServer) ListHistories(context.Context, *ListHistoriesRequest) (*ListHistoriesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHistories not implemented")
+}
+func (UnimplementedKeyValueServer) VerifyHistory(context.Context, *VerifyHistoryRequest) (*VerifyHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyHistory not implemented")
 }
 func (UnimplementedKeyValueServer) ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanChanges not implemented")
@@ -486,6 +524,42 @@ func _KeyValue_Scan_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeyValueServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_ListHistories_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHistoriesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).ListHistories(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_ListHistories_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).ListHistories(ctx, req.(*ListHistoriesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_VerifyHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).VerifyHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_VerifyHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).VerifyHistory(ctx, req.(*VerifyHistoryRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -668,6 +742,14 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _KeyValue_Scan_Handler,
+		},
+		{
+			MethodName: "ListHistories",
+			Handler:    _KeyValue_ListHistories_Handler,
+		},
+		{
+			MethodName: "VerifyHistory",
+			Handler:    _KeyValue_VerifyHistory_Handler,
 		},
 		{
 			MethodName: "ScanChanges",
