@@ -167,7 +167,7 @@ func (r *AuditReport) getStatus(hold *Hold) string {
 	switch counts := hold.counts; {
 	case counts.countViolations() > 0:
 		return "violated"
-	case !r.IsComplete && (hold.isPrefix() || counts.Checked == 0):
+	case !r.IsComplete:
 		return "incomplete"
 	case hold.IsUnmatched:
 		return "unmatched"
