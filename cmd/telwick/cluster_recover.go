@@ -36,6 +36,7 @@ If every partition serves, the command changes nothing and exits 1.`,
 	isDryRun := flags.Bool("dry-run", false, "list the absent nodes and the intervals to rebuild, and change nothing")
 	flags.BoolVar(&options.AbandonsIntervals, "abandon-intervals", false, "give up the intervals of which no node that answers has a replica; they then refuse requests")
 	flags.BoolVar(&options.CreatesCluster, "new-cluster-id", false, "continue as another cluster; required where the absent nodes could still serve")
+	flags.BoolVar(&options.IsReadOnly, "read-only", false, "refuse writes from the start, until the setting read-only is turned off")
 	return setAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) (err error) {
 		var result *admin.RecoveryResult
 		options.OnStep = func(step string) { command.PrintErrln(step) }
@@ -102,7 +103,8 @@ func describeRecoveryResult(result *admin.RecoveryResult) []string {
 	case pb.Quorum_QUORUM_PRESENT.Name():
 		lines = append(lines, "System partition: quorum present")
 	default:
-		lines = append(lines, fmt.Sprintf("System partition: quorum %s; the last changes of nodes and settings may be lost", result.SystemQuorum))
+		lines = append(lines, fmt.Sprintf("System partition: quorum %s; the last changes of nodes and settings may be lost", result.SystemQuorum),
+			"That includes read-only mode, as after a cut-over. Only --read-only is sure to keep it.")
 	}
 	if len(result.Intervals) > 0 {
 		lines = append(lines, "START\tEND\tQUORUM\tEFFECT")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
@@ -37,6 +38,8 @@ type RecoverOptions struct {
 	AbandonsIntervals bool
 	// CreatesCluster gives the present nodes a new cluster ID. The client cannot reach them afterwards.
 	CreatesCluster bool
+	// IsReadOnly sets read-only mode before a rebuilt interval serves. A lost quorum may have been alone in knowing that mode.
+	IsReadOnly bool
 	// Confirm, unless nil, can refuse the recovery before any change. No further node may then become absent.
 	Confirm func(*RecoveryResult) error
 	// OnStep, unless nil, receives the description of each new step.
@@ -52,6 +55,8 @@ type recoveryCommand struct {
 	// addresses holds the nodes that can coordinate, the preferred one first.
 	addresses []string
 	preview   *pb.RecoveryPreview
+	// unreachedNodeIDs holds the absent nodes of preview that answer this client.
+	unreachedNodeIDs []uint64
 }
 
 // runRecoveryCommand calls run with a preview, whose plan is empty if every partition serves.
@@ -102,7 +107,10 @@ func (r *recoveryCommand) fetchPreview() error {
 	if err != nil {
 		return err
 	}
-	answeringIDs := slices.DeleteFunc(slices.Clone(r.preview.AbsentNodeIds), func(nodeID uint64) bool { return s.answers[nodeID] == nil })
+	listAnsweringIDs := func() []uint64 {
+		return slices.DeleteFunc(slices.Clone(r.preview.AbsentNodeIds), func(nodeID uint64) bool { return s.answers[nodeID] == nil })
+	}
+	answeringIDs := listAnsweringIDs()
 	for _, nodeID := range answeringIDs[:min(len(answeringIDs), maxPreviewCount-1)] {
 		r.resetTimeout(max(r.config.Timeout, previewTimeout))
 		target := s.getTarget(nodeID)
@@ -110,7 +118,7 @@ func (r *recoveryCommand) fetchPreview() error {
 			r.preview, r.addresses = other, []string{target.Address}
 		}
 	}
-	r.addresses = r.addresses[:1]
+	r.addresses, r.unreachedNodeIDs = r.addresses[:1], listAnsweringIDs()
 	for _, nodeID := range r.preview.PresentNodeIds {
 		if record := s.table.GetNode(nodeID); record != nil && record.Address != r.addresses[0] {
 			r.addresses = append(r.addresses, record.Address)
@@ -159,9 +167,13 @@ func (c *Client) PreviewRecovery(ctx context.Context) (*RecoveryResult, error) {
 func (c *Client) RecoverCluster(ctx context.Context, options RecoverOptions) (*RecoveryResult, error) {
 	return c.runRecoveryCommand(ctx, func(r *recoveryCommand) (*RecoveryResult, error) {
 		r.request.TimelineNumber, r.request.ExpectedNodeIds = r.preview.TimelineNumber, r.preview.PresentNodeIds
-		r.request.AbandonsIntervals, r.request.CreatesCluster = options.AbandonsIntervals, options.CreatesCluster
+		r.request.AbandonsIntervals, r.request.CreatesCluster, r.request.IsReadOnly = options.AbandonsIntervals, options.CreatesCluster, options.IsReadOnly
 		if err := r.preview.Check(r.request); err != nil {
 			return nil, err
+		}
+		if len(r.unreachedNodeIDs) > 0 && !options.CreatesCluster {
+			return nil, newPendingError("nodes %v answer this command, but not the other nodes, and nothing changed; "+
+				"repair the network, or stop those nodes to give their data up", r.unreachedNodeIDs)
 		}
 		if options.Confirm != nil {
 			r.suspendTimeout()
@@ -243,6 +255,11 @@ func (r *recoveryCommand) waitForTimeline(ctx context.Context, outcome *pb.Recov
 		}
 		return err
 	})
+	if err == nil && r.request.IsReadOnly {
+		if err := successor.SetSetting(ctx, setting.ReadOnly.Name, "on"); err != nil {
+			return result, newPendingError("the recovery is complete, but only its rebuilt intervals are read-only; run `telwick cluster set read-only on`: %v", err)
+		}
+	}
 	if err != nil && !errors.Is(err, context.Canceled) {
 		// The cause is not wrapped, because the code of a refusal would say that nothing has changed.
 		err = newPendingError("the recovery is complete, but the cluster does not serve yet: %v", err)

@@ -68,7 +68,8 @@ type environment struct {
 	relay    *relay.Relay
 	// pool names no node and no cluster in its handshakes, so it reaches sealed nodes and other timelines.
 	// Each handler checks its request instead.
-	pool *wire.Pool
+	pool   *wire.Pool
+	dialer *wire.Dialer
 }
 
 // Agent is one node's part in recoveries, for one opening of its data. It is safe for concurrent use.
@@ -85,7 +86,8 @@ func Open(config Config, applyPlan func(*pb.RecoveryPlan) error) (*Agent, error)
 		return nil, err
 	}
 	anonymous := &pb.Identity{Address: e.identity.GetAddress()}
-	e.pool = wire.NewPool(&wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity { return anonymous }})
+	e.dialer = &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity { return anonymous }}
+	e.pool = wire.NewPool(e.dialer)
 	return &Agent{participant: p, coordinator: newCoordinator(e, p)}, nil
 }
 

@@ -160,6 +160,11 @@ func (a *attemptRunner) storeChange(ctx context.Context) error {
 	if err := a.checkPreview(); err != nil {
 		return err
 	}
+	for _, rebuilt := range a.preview.Plan.Intervals {
+		if a.command.request.IsReadOnly && !rebuilt.Partition.IsSystem() {
+			rebuilt.Partition.IsReadOnly = true
+		}
+	}
 	a.timeline.Time = planTime.UnixMilli()
 	leaseMembership, addresses := a.describePresentNodes()
 	return a.runStep(ctx, "storing the plan", func(ctx context.Context, target wire.Target) error {
@@ -240,9 +245,8 @@ func (a *attemptRunner) waitForLeases(ctx context.Context) error {
 	defer cancel()
 	_ = wakeup.Sleep(probeContext, wait-time.Second) // The cause of ctx is returned below.
 	rpc.CallEach(a.preview.AbsentNodeIds, func(nodeID uint64) (struct{}, error) {
-		target := wire.Target{Address: a.table.GetNode(nodeID).GetAddress(), NodeID: nodeID}
-		response, _ := wire.MethodSurvey.Call(probeContext, a.pool, target, a.request)
-		if response != nil && response.TimelineId == a.reference.BaseTimelineId {
+		remote := a.probeAddress(probeContext, a.table.GetNode(nodeID).GetAddress())
+		if remote.GetNodeId() == nodeID && remote.ClusterId == a.reference.ClusterId && remote.TimelineId == a.reference.BaseTimelineId {
 			a.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d has returned, and nothing changed", nodeID))
 		}
 		return struct{}{}, nil

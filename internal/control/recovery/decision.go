@@ -181,11 +181,17 @@ func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteRequest, ta
 	return votes, answeringTargets
 }
 
-// callNode calls method within callTimeout. It repeats the call once, since a connection from before the node's restart fails at its first use.
+// callNode is callWithRetry within callTimeout.
 func callNode[Request, Response proto.Message](ctx context.Context, pool *wire.Pool, method wire.Method[Request, Response], target wire.Target,
 	request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	return callWithRetry(ctx, pool, method, target, request)
+}
+
+// callWithRetry repeats the call once, since a connection from before the node's restart fails at its first use.
+func callWithRetry[Request, Response proto.Message](ctx context.Context, pool *wire.Pool, method wire.Method[Request, Response], target wire.Target,
+	request Request) (Response, error) {
 	response, err := method.Call(ctx, pool, target, request)
 	if err != nil && !wire.IsNotSent(err) && pb.ToError(err).IsRetryable() && ctx.Err() == nil {
 		return method.Call(ctx, pool, target, request)

@@ -85,16 +85,40 @@ func (s *survey) askAddresses(ctx context.Context, addresses []string) error {
 	}
 	slices.Sort(addresses)
 	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return s.settledAddresses[address] })
-	responses, errs := rpc.CallEach(addresses, func(address string) (*pb.SurveyResponse, error) {
-		response, _ := callNode(ctx, s.pool, wire.MethodSurvey, wire.Target{Address: address}, s.request) // A node without an answer is absent.
-		return response, nil
-	})
+	responses, errs := rpc.CallEach(addresses, func(address string) (*pb.SurveyResponse, error) { return s.askAddress(ctx, address) })
 	for index, response := range responses {
 		if response != nil {
 			errs[index] = s.addAnswer(answer{response, wire.Target{Address: addresses[index], NodeID: response.Node.GetId()}})
 		}
 	}
 	return cmp.Or(append(errs, ctx.Err())...)
+}
+
+// askAddress returns nil only if no member of this timeline is at address. A report grows with the node's replicas, so its absence proves nothing.
+func (s *survey) askAddress(ctx context.Context, address string) (*pb.SurveyResponse, error) {
+	remote := s.probeAddress(ctx, address)
+	if remote.GetClusterId() != s.request.ClusterId {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	response, err := callWithRetry(ctx, s.pool, wire.MethodSurvey, wire.Target{Address: address}, s.request)
+	if err != nil && remote.TimelineId == s.identity.GetState().Timeline.GetId() && !s.table.GetNode(remote.NodeId).IsLost() {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d runs at %s, but has not reported its replicas; wait for it, or stop it to give its data up: %v", remote.NodeId, address, err)
+	}
+	return response, nil
+}
+
+// probeAddress returns the identity of the process at address, or nil. It opens a connection, because an earlier report may still fill that of the pool.
+func (e *environment) probeAddress(ctx context.Context, address string) *pb.Identity {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	conn, err := e.dialer.Dial(ctx, wire.Target{Address: address}, pb.Channel_CHANNEL_CALL)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	return conn.Remote()
 }
 
 func (s *survey) addAnswer(added answer) error {

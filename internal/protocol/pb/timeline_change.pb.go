@@ -87,8 +87,10 @@ type RecoveryRequest struct {
 	RequiresExpectedNodes bool     `protobuf:"varint,6,opt,name=requires_expected_nodes,json=requiresExpectedNodes,proto3" json:"requires_expected_nodes,omitempty"`
 	AbandonsIntervals     bool     `protobuf:"varint,7,opt,name=abandons_intervals,json=abandonsIntervals,proto3" json:"abandons_intervals,omitempty"`
 	CreatesCluster        bool     `protobuf:"varint,8,opt,name=creates_cluster,json=createsCluster,proto3" json:"creates_cluster,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Every rebuilt interval starts in read-only mode.
+	IsReadOnly    bool `protobuf:"varint,9,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryRequest) Reset() {
@@ -173,6 +175,13 @@ func (x *RecoveryRequest) GetAbandonsIntervals() bool {
 func (x *RecoveryRequest) GetCreatesCluster() bool {
 	if x != nil {
 		return x.CreatesCluster
+	}
+	return false
+}
+
+func (x *RecoveryRequest) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
 	}
 	return false
 }
@@ -1036,7 +1045,7 @@ var File_internal_protocol_pb_timeline_change_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\n" +
-	"*internal/protocol/pb/timeline_change.proto\x12\x10telwick.internal\x1a\"internal/protocol/pb/cluster.proto\x1a(internal/protocol/pb/recovery_plan.proto\x1a#internal/protocol/pb/timeline.proto\"\xd2\x02\n" +
+	"*internal/protocol/pb/timeline_change.proto\x12\x10telwick.internal\x1a\"internal/protocol/pb/cluster.proto\x1a(internal/protocol/pb/recovery_plan.proto\x1a#internal/protocol/pb/timeline.proto\"\xf4\x02\n" +
 	"\x0fRecoveryRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
@@ -1047,7 +1056,9 @@ const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\x11expected_node_ids\x18\x05 \x03(\x04R\x0fexpectedNodeIds\x126\n" +
 	"\x17requires_expected_nodes\x18\x06 \x01(\bR\x15requiresExpectedNodes\x12-\n" +
 	"\x12abandons_intervals\x18\a \x01(\bR\x11abandonsIntervals\x12'\n" +
-	"\x0fcreates_cluster\x18\b \x01(\bR\x0ecreatesCluster\"\xac\x02\n" +
+	"\x0fcreates_cluster\x18\b \x01(\bR\x0ecreatesCluster\x12 \n" +
+	"\fis_read_only\x18\t \x01(\bR\n" +
+	"isReadOnly\"\xac\x02\n" +
 	"\x0fRecoveryPreview\x12'\n" +
 	"\x0ftimeline_number\x18\x01 \x01(\x04R\x0etimelineNumber\x12(\n" +
 	"\x10present_node_ids\x18\x02 \x03(\x04R\x0epresentNodeIds\x12&\n" +
