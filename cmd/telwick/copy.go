@@ -46,6 +46,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "also copy to a destination that others have written to, and replace their records")
 	command.Flags().BoolVar(&options.Follow, "follow", false, "apply changes until the source is read-only; needs --delete unless the destination is empty")
+	command.Flags().BoolVar(&options.LockOnly, "lock-only", false, "only lock the destination, which may be read-only; the command without this flag then copies")
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
 	isDryRun := command.Flags().Bool("dry-run", false, "count what a whole pass would change, and change nothing; needs no --checkpoint")
 	addWorkersFlag(command, &options.Workers, 0)
@@ -65,8 +66,8 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		switch {
 		case options.MaxDeletes != nil && (!options.Delete || *maxDeletes < 0):
 			return withExitCode(exitInvalid, errors.New("--max-deletes needs --delete, and a value of 0 or more"))
-		case *isDryRun && options.Follow:
-			return withExitCode(exitInvalid, errors.New("--dry-run excludes --follow"))
+		case *isDryRun && (options.Follow || options.LockOnly):
+			return withExitCode(exitInvalid, errors.New("--dry-run excludes --follow and --lock-only"))
 		case *isDryRun:
 			runCopy, resultFormat = copyjob.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
 		case options.CheckpointPath == "":
@@ -90,6 +91,10 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 				}
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)
+				}
+				if options.LockOnly {
+					_, err = fmt.Fprintln(command.OutOrStdout(), "locked the destination, and copied nothing")
+					return err
 				}
 				_, err = fmt.Fprintf(command.OutOrStdout(), resultFormat, counts.Written, counts.Deleted, counts.Skipped)
 				return err

@@ -88,6 +88,18 @@ func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary h
 	return summary, nil
 }
 
+// SummarizeEnforcedHolds is SummarizeHolds, but counts a prefix hold in each partition that enforces it. So a split can change the result.
+func (c *Client) SummarizeEnforcedHolds(ctx context.Context, interval position.Interval) (summary hold.Summary, err error) {
+	for page, err := range c.ListHoldPages(ctx, HoldQuery{Interval: interval, isSummary: true}) {
+		if err != nil {
+			return hold.Summary{}, err
+		}
+		summary.Add(page.summary)
+		summary.Add(hold.Summarize(page.Inherited...))
+	}
+	return summary, nil
+}
+
 // ListHoldPages yields consecutive pages that cover query.Interval. It ends after an error.
 func (c *Client) ListHoldPages(ctx context.Context, query HoldQuery) iter.Seq2[HoldPage, error] {
 	return func(yield func(HoldPage, error) bool) {

@@ -56,7 +56,7 @@ func (w Writer) AddHolds(ctx context.Context, holds []hold.Hold) error {
 	return w.changeHolds(ctx, holds, false)
 }
 
-// RemoveHolds is the inverse of AddHolds. It needs the admin role, unless w has a lock and each of holds has a SourceID.
+// RemoveHolds is the inverse of AddHolds. It needs the admin role.
 func (w Writer) RemoveHolds(ctx context.Context, holds []hold.Hold) error {
 	return w.changeHolds(ctx, holds, true)
 }

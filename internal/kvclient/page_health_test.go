@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server/pageserver"
@@ -52,6 +53,8 @@ func (r pageNodeReader) GetWatermark() *pb.Watermark {
 }
 
 func (pageNodeReader) AddHead(w *pb.Watermark) *pb.Watermark { return w }
+
+func (pageNodeReader) GetHolds() *hold.Table { return nil }
 
 func (pageNodeReader) Continues(*pb.ChangeRequest) bool { return false }
 

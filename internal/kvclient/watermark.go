@@ -60,7 +60,7 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) (watermark.Wate
 	}
 	return watermark.Watermark{
 		Interval: interval, RecoveryEpoch: sent.RecoveryEpoch, MinVersion: sent.NextVersion, NextVersion: sent.NextVersion, SendTime: attempt.startTime,
-		IsReadOnly: sent.IsReadOnly, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
+		IsReadOnly: sent.IsReadOnly, WriteDigest: sent.WriteDigest, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
 		IsHeadShared: sent.IsHeadShared, HeadPosition: interval.Start, MaxRecoveryTime: maxRecoveryTime,
 		MaxBootTime: computeMaxBootTime(min(cmp.Or(sent.Uptime, math.MaxInt64), int64(minRestoreDuration))),
 	}, nil

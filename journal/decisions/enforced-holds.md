@@ -50,7 +50,7 @@ Together that is under 4%. The rest of the earlier excess did not appear again. 
 
 - **An export** reads a part's holds as of its cut, beside the scan. It releases no interval of the cut until their file is committed. It retries an unavailable partition for as long as the scan runs.
 - **A continuous backup and a following copy** compare an additive digest, which no split changes, and list holds only when it differs. The backup then rewrites the segment's whole file: 709 KB for a million holds of one tag.
-- **An import and a copy** add holds after the records, because the holds would refuse those. If the source has removed a hold and added it again, a copy removes the carried one, writes the records, and adds it again, under its lock.
+- **An import and a copy** add holds after the records, because the holds would refuse those. If the source has removed a hold and added it again, a copy [suspends](../bugs/copy-drops-legal-holds.md) the carried one, writes the records, and renews it, under its lock.
   It tells that by the hold's **generation**, which costs 4 bytes. Before that, a following copy removed any carried hold that refused it, and a one-time copy stayed locked.
   A refusal alone proves nothing: the destination may have created the key under a carried prefix, and a copy must not overwrite that.
 - **An export with holds has format version 5,** so that release 0.3.0 refuses it and does not drop them silently. One without keeps its version.
@@ -73,7 +73,6 @@ The restore drill imports into the same cluster each time, so the holds of one d
 ## Not done
 
 - Without a replica's state, `salvage` has only the holds in its log, and can replay a write that another hold refused. It reports that. Chunks from the raw tables would include removed holds, which would refuse acknowledged writes.
-- A user with the write role can remove holds that a copy carried, by running a copy from a source without them.
 - A move can take a node past the memory limit for holds, which only refuses new ones.
 
 ## Measurements: legal holds

@@ -153,7 +153,7 @@ func (c *faultyCopy) delayRequests() {
 }
 
 func (c *faultyCopy) delayRequestsPastTheProcess() {
-	held := c.proxy.hold()
+	held := c.proxy.holdAfterLockChanges()
 	time.Sleep(700 * time.Millisecond)
 	c.killProcess()
 	c.proxy.admitNewConnections()

@@ -33,7 +33,7 @@ func TestLateWriteOfAnEarlierProcessHasNoEffect(t *testing.T) {
 			var held *connectionGroup
 			// The copy's periodic check of the destination may be the first request that is held.
 			jobtest.WaitUntil(t, "a write is held", func() bool {
-				held = proxy.hold()
+				held = proxy.holdAfterLockChanges()
 				source.PutRecords(t, jobtest.MakeSmallRecords(100, "outdated"))
 				time.Sleep(time.Second)
 				if held.isHolding("outdated") {

@@ -42,6 +42,13 @@ type connectionGroup struct {
 	mutex        sync.Mutex
 	isHeld       bool
 	heldBytes    []byte
+	// passesLockChanges lets lock changes pass until another request is held.
+	passesLockChanges bool
+}
+
+type requestChunk struct {
+	data       []byte
+	passesGate bool
 }
 
 func startProxiedCluster(t *testing.T, partitionCount int) (*jobtest.TestCluster, *holdingProxy) {
@@ -109,27 +116,32 @@ func (p *holdingProxy) forward(client net.Conn, address string) {
 		client.Close()
 	}()
 	for chunk := range group.readChunks(requests) {
-		group.gate.RLock()
-		_, _ = node.Write(chunk) // A closed node ends the copy above, and so the chunks.
-		group.gate.RUnlock()
+		if !chunk.passesGate {
+			group.gate.RLock()
+		}
+		_, _ = node.Write(chunk.data) // A closed node ends the copy above, and so the chunks.
+		if !chunk.passesGate {
+			group.gate.RUnlock()
+		}
 		group.pendingCount.Add(-1)
 	}
 	time.Sleep(replyTimeout)
 }
 
-func (g *connectionGroup) readChunks(requests io.Reader) <-chan []byte {
-	chunks := make(chan []byte, 1024)
+func (g *connectionGroup) readChunks(requests io.Reader) <-chan requestChunk {
+	chunks := make(chan requestChunk, 1024)
 	go func() {
 		defer close(chunks)
 		buffer := make([]byte, jobtest.ProxyChunkSize)
 		for size, err := requests.Read(buffer); err == nil; size, err = requests.Read(buffer) {
 			g.mutex.Lock()
-			if g.isHeld {
+			passesGate := g.passesLockChanges && len(g.heldBytes) == 0 && bytes.Contains(buffer[:size], []byte(`"heads"`))
+			if g.isHeld && !passesGate {
 				g.heldBytes = append(g.heldBytes, buffer[:size]...)
 			}
 			g.mutex.Unlock()
 			g.pendingCount.Add(1)
-			chunks <- bytes.Clone(buffer[:size])
+			chunks <- requestChunk{bytes.Clone(buffer[:size]), passesGate}
 		}
 	}()
 	return chunks
@@ -144,6 +156,15 @@ func (p *holdingProxy) hold() *connectionGroup {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	group.isHeld = true
+	return group
+}
+
+// holdAfterLockChanges is hold, from the first request that changes no lock. A copy changes its lock before it writes records.
+func (p *holdingProxy) holdAfterLockChanges() *connectionGroup {
+	group := p.hold()
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.passesLockChanges = true
 	return group
 }
 
@@ -163,7 +184,7 @@ func (g *connectionGroup) isHolding(text string) bool {
 func (g *connectionGroup) release() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isHeld, g.heldBytes = false, nil
+	g.isHeld, g.heldBytes, g.passesLockChanges = false, nil, false
 	g.gate.Unlock()
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/jobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func newCopyJob(t *testing.T, source, destination processCluster, flags ...string) *jobtest.CopyJob {
@@ -139,17 +138,7 @@ func TestCopyUpdatesAKeyThatAnInterruptedHoldAddHasMissed(t *testing.T) {
 	source.PutRecords(t, jobtest.RecordMap{lastKey: "new"})
 	source.Run(t, 0, "hold", "add", "--case", "case", "--prefix", "{u}/")
 
-	job := newCopyJob(t, source, destination, "--delete")
-	command := job.Start(t)
-	violation := command.Wait()
-	if violation != nil {
-		require.Contains(t, command.Stderr.String(), "under a legal hold, and were neither overwritten nor deleted:\n  \""+lastKey)
-	}
-	knownissue.ExpectFailure(t, violation)
-
-	// The documented remedy.
-	destination.Run(t, 0, "hold", "remove", "--case", "case")
-	job.Run(t, 0)
+	newCopyJob(t, source, destination, "--delete").Run(t, 0)
 	requireSameState(t, source, destination)
 }
 

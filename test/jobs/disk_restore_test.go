@@ -47,7 +47,7 @@ func TestIncrementAfterARestoreOfEveryDiskEqualsTheCluster(t *testing.T) {
 	}
 }
 
-// The destination may hold the only copy of the lost writes. A checkpoint from before them cannot show the loss.
+// The destination may hold the only copy of the lost writes. For a checkpoint from before them, the lock shows the loss.
 func TestFollowingCopyStopsIfItsSourceLostWritesOfTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	for name, isCheckpointOlder := range map[string]bool{"checkpoint after the lost writes": false, "checkpoint before the lost writes": true} {
@@ -79,17 +79,15 @@ func TestFollowingCopyStopsIfItsSourceLostWritesOfTheCheckpoint(t *testing.T) {
 			maps.Copy(records, source.PutPrefixedRecords(t, "new/", 200))
 
 			source.Run(t, 0, "cluster", "set", "read-only", "on", "--timeout", "1m")
-			if !isCheckpointOlder {
-				copied := destination.ReadRecords(t)
-				require.Equal(t, "lost", copied["kept/0"])
-				for range 2 {
-					assert.Contains(t, source.Run(t, 3, arguments...).Stderr, "as after a restore of every disk")
-					jobtest.AssertSameRecords(t, copied, destination.ReadRecords(t))
-				}
-				destination.Run(t, 0, "cluster", "unlock")
-				require.NoError(t, os.Remove(path))
-				arguments = append(arguments, "--overwrite", "--delete")
+			copied := destination.ReadRecords(t)
+			require.Equal(t, "lost", copied["kept/0"])
+			for range 2 {
+				assert.Contains(t, source.Run(t, 3, arguments...).Stderr, "as after a restore of every disk")
+				jobtest.AssertSameRecords(t, copied, destination.ReadRecords(t))
 			}
+			destination.Run(t, 0, "cluster", "unlock")
+			require.NoError(t, os.Remove(path))
+			arguments = append(arguments, "--overwrite", "--delete")
 			source.Run(t, 0, arguments...)
 			jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))
 		})

@@ -19,7 +19,8 @@ type delayedNetwork struct {
 	// releaseSignal is nil unless writes are held back.
 	releaseSignal chan struct{}
 	// trigger, unless it is nil, starts a hold at the first write that contains it.
-	trigger []byte
+	trigger           []byte
+	passesLockChanges bool
 }
 
 func (n *delayedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -31,10 +32,11 @@ func (n *delayedNetwork) Dial(ctx context.Context, address string) (net.Conn, er
 }
 
 // holdFrom starts a hold at the next write that contains trigger, which may be empty.
+// In that case a change of the lock starts none, since one precedes each write of records.
 func (n *delayedNetwork) holdFrom(trigger string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.trigger = []byte(trigger)
+	n.trigger, n.passesLockChanges = []byte(trigger), trigger == ""
 }
 
 func (n *delayedNetwork) isHolding() bool {
@@ -85,7 +87,8 @@ func (c *delayedConn) enqueue(data []byte, operation func()) bool {
 	n := c.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.releaseSignal == nil && n.trigger != nil && bytes.Contains(data, n.trigger) {
+	isPassed := n.passesLockChanges && bytes.Contains(data, []byte(copyJobName))
+	if n.releaseSignal == nil && n.trigger != nil && !isPassed && bytes.Contains(data, n.trigger) {
 		n.releaseSignal = make(chan struct{})
 	}
 	releaseSignal := n.releaseSignal

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
@@ -14,6 +15,8 @@ import (
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -41,6 +44,8 @@ type CopyOptions struct {
 	Overwrite bool
 	// Follow applies every later change too, deletions included, until the source is read-only.
 	Follow bool
+	// LockOnly ends the process once it holds the lock. It admits a read-only destination.
+	LockOnly bool
 	// MaxDeletes, unless it is nil, replaces the default limit on the deletions of a pass.
 	MaxDeletes *int64
 	// Workers is 0 to follow the round trips to both clusters, which needs clients that are not yet connected.
@@ -83,10 +88,11 @@ func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options
 		return writejob.WriteCounts{}, err
 	}
 	c.progress = &copyProgress{remaining: position.NewSet(c.scan.Checkpoint.Unread...)}
-	released, err := c.newHoldCopier().listReleased(ctx)
+	differences, err := c.newHoldCopier().findDifferences(ctx)
 	if err != nil {
 		return writejob.WriteCounts{}, err
 	}
+	released := hold.Sort(slices.Concat(differences.released, differences.renewed, differences.partial))
 	c.reconciler.Forecast = &writejob.HoldForecast{
 		Cluster: destination, Interval: options.Segment.Interval(), Released: released, DeletesExtraKeys: options.Delete, Notices: options.Progress,
 	}
@@ -150,12 +156,13 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 	if err != nil {
 		return nil, err
 	}
+	c.renewsHolds = destination.GetFeatureLevel() >= feature.Level3
 	c.scan.Checkpoint, err = source.NewCheckpoint(ctx, c.scan.ScanOptions)
 	if err != nil {
 		return nil, err
 	}
 	c.record, err = writejob.NewRecord(ctx, destination, writejob.RecordOptions{
-		JobID: options.JobID, Segment: options.Segment, MaxCheckpointAge: options.MaxCheckpointAge, IsDryRun: isDryRun,
+		JobID: options.JobID, Segment: options.Segment, MaxCheckpointAge: options.MaxCheckpointAge, IsDryRun: isDryRun, Notices: options.Progress,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("destination: %w", err)

@@ -41,6 +41,10 @@ type copyCheckpoint struct {
 	file writejob.CheckpointFile
 }
 
+func (c *copyCheckpoint) newFinishedError() error {
+	return job.NewInputError("the copy of checkpoint %s has finished: name a new --checkpoint for another pass", c.file.Path)
+}
+
 func describeCopy(destinationID string, options CopyOptions) string {
 	description := fmt.Sprintf("copy(to=%s, delete=%t)", destinationID, options.Delete)
 	if options.Follow {
@@ -68,8 +72,8 @@ func readCopyCheckpoint(scan kvclient.ParallelOptions, destinationID string, opt
 		checkpoint.Checkpoint = initial
 	}
 	state := cmp.Or(checkpoint.Copy, &copyState{IsFinished: checkpoint.Scan.IsDone()})
-	if state.IsFinished {
-		return nil, job.NewInputError("the copy of checkpoint %s has finished: name a new --checkpoint for another pass", options.CheckpointPath)
+	if state.IsFinished && options.Segment.IsWhole() { // The record decides about a segment, which may have to run again.
+		return nil, checkpoint.newFinishedError()
 	}
 	if err := checkpoint.file.CheckIdentity(&checkpoint.Checkpoint, options.JobID); err != nil {
 		return nil, err

@@ -18,9 +18,27 @@ import (
 
 var errCutOverAborted = errors.New("the source has left read-only mode since the last round")
 
-// newCutOver identifies the version counters of marks in interval. A split does not change the result.
-func newCutOver(marks watermark.Marks, interval position.Interval) *pb.CutOver {
-	cutOver := &pb.CutOver{Start: interval.Start.Encode(), End: interval.End.Encode()}
+// newCutOver identifies the state of the source in interval. watermarks are disjoint, and in any order. A split does not change the result.
+func newCutOver(watermarks []watermark.Watermark, interval position.Interval) *pb.CutOver {
+	var versions, writes watermark.Marks
+	hasWriteDigests := true
+	for _, w := range watermarks {
+		if w.Interval.Overlaps(interval) {
+			versions = append(versions, w.ToMark(w.Interval))
+			writes = append(writes, watermark.Mark{Interval: w.Interval, RecoveryEpoch: w.RecoveryEpoch, Version: w.WriteDigest})
+			hasWriteDigests = hasWriteDigests && w.WriteDigest != 0
+		}
+	}
+	cutOver := &pb.CutOver{Start: interval.Start.Encode(), End: interval.End.Encode(), VersionDigest: hashMarks(versions, interval)}
+	if hasWriteDigests {
+		cutOver.WriteDigest = hashMarks(writes, interval)
+	}
+	return cutOver
+}
+
+// hashMarks sorts marks, and hashes their versions and recovery epochs in interval.
+func hashMarks(marks watermark.Marks, interval position.Interval) uint64 {
+	slices.SortFunc(marks, func(a, b watermark.Mark) int { return a.Interval.Start.Compare(b.Interval.Start) })
 	var encoded []byte
 	for previous := (watermark.Mark{}); !interval.IsEmpty(); {
 		mark := marks.Find(interval.Start)
@@ -30,8 +48,14 @@ func newCutOver(marks watermark.Marks, interval position.Interval) *pb.CutOver {
 		}
 		previous, interval.Start = mark, mark.Interval.End
 	}
-	cutOver.VersionDigest = xxh3.Hash(encoded)
-	return cutOver
+	return xxh3.Hash(encoded)
+}
+
+// isUnchangedSince reports whether watermarks rule out a write since cutOver. Either digest proves that, but
+// a refused write can change the versions: it may be the first of its term.
+func isUnchangedSince(cutOver *pb.CutOver, watermarks []watermark.Watermark) bool {
+	current := newCutOver(watermarks, cutOver.Interval())
+	return current.VersionDigest == cutOver.VersionDigest || (current.WriteDigest != 0 && current.WriteDigest == cutOver.WriteDigest)
 }
 
 // confirmCutOver fails if the source has changed since this segment, or one that has finished, last read it.
@@ -50,21 +74,13 @@ func (r *copyRun) confirmCutOver(ctx context.Context, cutOver *pb.CutOver) error
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
-	var collector watermark.Collector
-	for _, w := range watermarks {
-		if !w.IsReadOnly {
-			return errCutOverAborted
-		}
-		collector.Add(w.Interval, w)
-	}
-	marks := collector.ListMarks()
-	if newCutOver(marks, own).VersionDigest != cutOver.VersionDigest {
+	if slices.ContainsFunc(watermarks, func(w watermark.Watermark) bool { return !w.IsReadOnly }) || !isUnchangedSince(cutOver, watermarks) {
 		return errCutOverAborted
 	}
 	for _, other := range others {
-		if newCutOver(marks, other.Interval()).VersionDigest != other.VersionDigest {
+		if !isUnchangedSince(other, watermarks) {
 			return fmt.Errorf("the source has taken writes since another segment finished its cut-over, as in the interval %s: "+
-				"run each finished segment with a new --checkpoint and --delete, and then repeat this command", archive.FormatInterval(other.Interval()))
+				"repeat the command of each finished segment, and then this one", archive.FormatInterval(other.Interval()))
 		}
 	}
 	return nil

@@ -92,14 +92,17 @@ func (f *follower) runRoundWithHolds(ctx context.Context, meter *progress.Meter,
 // runRound returns a cut-over if every partition was read-only before it was read.
 func (f *follower) runRound(ctx context.Context, meter *progress.Meter) (*pb.CutOver, error) {
 	var mutex sync.Mutex
-	var collector watermark.Collector
+	var watermarks []watermark.Watermark
 	isReadOnly := true
 	previous, _ := f.progress.startRound()
 	startTime := time.Now()
 	since, err := f.source.ScanChanges(ctx, f.scan, previous, func(ctx context.Context, changes *kvclient.Page) error {
 		mutex.Lock()
-		isReadOnly = isReadOnly && changes.Watermark.IsReadOnly
-		collector.Add(changes.Interval, changes.Watermark)
+		if isReadOnly = isReadOnly && changes.Watermark.IsReadOnly; isReadOnly {
+			w := changes.Watermark
+			w.Interval = changes.Interval
+			watermarks = append(watermarks, w)
+		}
 		mutex.Unlock()
 		if err := f.applyPage(ctx, changes); err != nil {
 			return fmt.Errorf("destination: %w", err)
@@ -119,7 +122,7 @@ func (f *follower) runRound(ctx context.Context, meter *progress.Meter) (*pb.Cut
 	if !isReadOnly {
 		return nil, nil
 	}
-	return newCutOver(collector.ListMarks(), f.options.Segment.Interval()), nil
+	return newCutOver(watermarks, f.options.Segment.Interval()), nil
 }
 
 func (f *follower) applyPage(ctx context.Context, changes *kvclient.Page) error {

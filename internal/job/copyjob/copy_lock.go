@@ -56,6 +56,7 @@ type destinationLock struct {
 func (c *copier) newDestinationLock(state *lockState, options CopyOptions) *destinationLock {
 	held := &pb.WriteLock{
 		State: pb.LockState_LOCK_STATE_HELD, JobName: cmp.Or(options.JobName, options.JobID, "copy"), SourceClusterId: c.scan.Checkpoint.ClusterID,
+		RenewsHolds: c.renewsHolds,
 	}
 	return &destinationLock{source: c.source, cluster: c.destination, record: c.record, state: state, options: options, destinationID: c.destinationID, held: held}
 }
@@ -66,7 +67,8 @@ func (l *destinationLock) isOwn(lock *pb.WriteLock) bool {
 
 // inspect returns the present locks, or the reason why the copy may not replace them. It changes nothing in the cluster.
 func (l *destinationLock) inspect(ctx context.Context) ([]*pb.WriteLock, error) {
-	if err := l.checkSourceLocks(ctx); err != nil {
+	isFailBack, err := l.checkSourceLocks(ctx)
+	if err != nil {
 		return nil, err
 	}
 	locks, isReadOnly, err := l.cluster.FetchLocks(ctx, l.options.Segment.Interval())
@@ -78,6 +80,9 @@ func (l *destinationLock) inspect(ctx context.Context) ([]*pb.WriteLock, error) 
 	}
 	l.adoptPredecessor(locks)
 	err = l.checkReplaceable(ctx, locks, isReadOnly)
+	if err == nil && isFailBack && !isReadOnly {
+		err = l.checkWritableOldCluster(locks)
+	}
 	if err == nil {
 		err = l.checkOtherSegments(ctx)
 	}
@@ -91,12 +96,15 @@ func (l *destinationLock) inspect(ctx context.Context) ([]*pb.WriteLock, error) 
 // adoptPredecessor continues the copy of the process that holds the segment in the job's record, unless `cluster unlock` or a later copy
 // has ended it. So a named job needs no checkpoint for a takeover, and two processes that start together with one checkpoint are one copy.
 func (l *destinationLock) adoptPredecessor(locks []*pb.WriteLock) {
-	previous := l.record.GetUnfinishedState()
+	previous := l.record.GetState()
 	if previous.GetCopyId() == 0 || l.held.Generation != 0 {
 		return
 	}
+	// A loss of the destination's writes can bring back the held lock of a finished segment, in some of its partitions.
+	isHeld := slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.CopyId == previous.CopyId && lock.IsHeld() })
 	hasEnded := slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool {
-		return lock.CopyId > previous.CopyId || (lock.CopyId == previous.CopyId && !lock.IsHeld())
+		mayContinue := lock.IsHeld() || (isHeld && lock.State == pb.LockState_LOCK_STATE_FINISHED)
+		return lock.CopyId > previous.CopyId || (lock.CopyId == previous.CopyId && !mayContinue)
 	})
 	if l.state.CopyID == 0 && !l.state.PrecedesLocks && !hasEnded && (l.options.JobID != "" || !previous.HasVerifiedLock) {
 		l.state.CopyID, l.isAdopted = previous.CopyId, true
@@ -118,7 +126,7 @@ func (l *destinationLock) adoptPredecessor(locks []*pb.WriteLock) {
 
 // isVerified reports whether a takeover keeps SegmentState.HasVerifiedLock.
 func (l *destinationLock) isVerified() bool {
-	previous := l.record.GetUnfinishedState()
+	previous := l.record.GetState()
 	return previous.GetHasVerifiedLock() && previous.CopyId == l.state.CopyID && len(l.state.AssumedEmpty) == 0
 }
 
@@ -132,8 +140,9 @@ func (l *destinationLock) checkReplaceable(ctx context.Context, locks []*pb.Writ
 			assumedEmpty.Add(lock.Interval())
 		}
 	}
-	if isReadOnly {
-		return job.NewInputError("the destination is read-only: %s", directionAdvice)
+	if isReadOnly && !l.options.LockOnly {
+		return job.NewInputError("the destination is read-only: %s. To fail back, run this command with --lock-only, "+
+			"set read-only off in the destination, and repeat it without that flag", directionAdvice)
 	}
 	l.state.AssumedEmpty = assumedEmpty.Intervals()
 	if err := l.checkEmpty(ctx); err != nil {
@@ -182,6 +191,10 @@ func (l *destinationLock) mustBeEmpty(lock *pb.WriteLock) bool {
 		return false
 	}
 	return l.needsEmptyDestination() || (!l.isFinishedCopyOfSource(lock) && !l.options.Overwrite)
+}
+
+func (l *destinationLock) mayHaveForeignWrites(lock *pb.WriteLock) bool {
+	return !l.isOwn(lock) && !l.isFinishedCopyOfSource(lock)
 }
 
 func (l *destinationLock) isFinishedCopyOfSource(lock *pb.WriteLock) bool {
@@ -294,11 +307,11 @@ func (l *destinationLock) check(ctx context.Context) ([]*pb.WriteLock, error) {
 
 // prepareRelease stores in the held lock what the copy has seen of the source, which the release keeps. cutOver is nil without --follow.
 // It takes the next generation, so that no earlier request can replace that.
-func (l *destinationLock) prepareRelease(ctx context.Context, seen *watermark.Set, cutOver *pb.CutOver) error {
+func (l *destinationLock) prepareRelease(ctx context.Context, seen *watermark.Set, cutOver *pb.CutOver, holdDigest uint64) error {
 	locks, err := l.check(ctx)
 	if err != nil {
 		return err
 	}
 	l.held.Generation++
-	return l.replaceLocks(ctx, locks, seen, func(held *pb.WriteLock) { held.CutOver = cutOver })
+	return l.replaceLocks(ctx, locks, seen, func(held *pb.WriteLock) { held.CutOver, held.HoldDigest = cutOver, holdDigest })
 }

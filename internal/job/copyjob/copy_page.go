@@ -18,9 +18,11 @@ import (
 type copier struct {
 	source, destination *kvclient.Client
 	destinationID       string
-	options             CopyOptions
-	record              *writejob.Record
-	reconciler          *writejob.Reconciler
+	// renewsHolds is WriteLock.RenewsHolds.
+	renewsHolds bool
+	options     CopyOptions
+	record      *writejob.Record
+	reconciler  *writejob.Reconciler
 	// The baselines are from the moment at which each client connected.
 	sourceBaseline, destinationBaseline *continuity.Baseline
 	// scan.Checkpoint supplies everything but the unread intervals.

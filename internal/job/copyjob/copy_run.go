@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
@@ -44,7 +45,7 @@ func (r *copyRun) run(ctx context.Context) error {
 	for repairCount := 0; repairCount < writejob.MaxRepairCount; repairCount++ {
 		if err := r.lockDestination(ctx); r.canRepair(err) {
 			continue // The count of deletions has found a recovery, possibly in another segment's part of a partition.
-		} else if err != nil {
+		} else if err != nil || r.options.LockOnly {
 			return err
 		}
 		startTime := time.Now()
@@ -123,6 +124,10 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.record.Inspect(ctx); err != nil {
 		return err
 	}
+	if r.checkpoint.Copy.IsFinished && r.record.IsJobFinished() {
+		return r.checkpoint.newFinishedError()
+	}
+	r.checkpoint.Copy.IsFinished = false
 	// The lock's history is replaced by that of the monitor, which must therefore have every partition, and no loss.
 	r.sourceMonitor.MarkUsed(r.options.Segment.Interval())
 	if err := r.sourceMonitor.Check(ctx); err != nil {
@@ -131,6 +136,9 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	lost, err := r.destinationMonitor.TakeRollbacks(ctx)
 	if err != nil {
 		return fmt.Errorf("destination: %w", err)
+	}
+	if r.destinationMonitor.HasTakenRestore() {
+		r.record.ReportRestore()
 	}
 	for _, interval := range lost {
 		job.PrintNotice(r.options.Progress, "repeating the interval %s, in which the destination has lost writes", archive.FormatInterval(interval))
@@ -240,24 +248,47 @@ func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
 	if err := r.record.Update(ctx, func(state *pb.SegmentState) { state.LockGeneration++ }); err != nil {
 		return err
 	}
-	if err := r.lock.prepareRelease(ctx, r.sourceMonitor.Summarize(), cutOver); err != nil {
+	holdDigest, err := computeHoldDigest(ctx, r.destination, r.options.Segment.Interval())
+	if err == nil {
+		err = r.lock.prepareRelease(ctx, r.sourceMonitor.Summarize(), cutOver, holdDigest)
+	}
+	if err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
 	if err := r.checkResult(ctx, cutOver); err != nil {
 		return err
 	}
-	if err := r.record.Finish(ctx, r.destinationMonitor, nil); err != nil {
+	if err := r.record.Finish(ctx, r.destinationMonitor, r.checkFinishedSegments); err != nil {
 		return err
 	}
 	if err := r.record.WaitForRelease(ctx); err != nil {
 		return err
 	}
 	// The finish may have stalled for long, and the last segment to finish must see all others.
-	if err := r.checkResult(ctx, cutOver); err != nil || cutOver == nil {
+	if err := r.destinationMonitor.Check(ctx); err != nil || cutOver == nil {
 		return err
+	}
+	if err := r.confirmCutOver(ctx, cutOver); err != nil {
+		return errors.Join(err, r.undoRelease(ctx))
 	}
 	job.PrintNotice(r.options.Progress, "the source is read-only, and the destination has all of its writes")
 	return nil
+}
+
+// undoRelease locks the destination again after a cut-over that could not be confirmed. It needs no answer from the source.
+func (r *copyRun) undoRelease(ctx context.Context) error {
+	locks, err := r.lock.check(ctx)
+	if err != nil || slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.State == pb.LockState_LOCK_STATE_MODIFIED }) {
+		return err // The next acquisition refuses a destination that others have written to.
+	}
+	r.lock.chooseGeneration(locks)
+	if err = r.takeOver(ctx); err == nil {
+		err = r.lock.acquire(ctx, locks, r.sourceMonitor.Summarize())
+	}
+	if errors.Is(err, kvclient.ErrConditionFailed) {
+		return r.lock.undoAcquisition(ctx)
+	}
+	return err
 }
 
 func (r *copyRun) checkResult(ctx context.Context, cutOver *pb.CutOver) error {

@@ -3,8 +3,11 @@ package copyjob
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/writejob"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -40,4 +43,61 @@ func (l *destinationLock) checkOtherSegments(ctx context.Context) error {
 		other := destinationLock{source: l.source, cluster: l.cluster, state: &lockState{}, held: l.held}
 		return other.checkReplaceable(ctx, []*pb.WriteLock{lock}, false)
 	})
+}
+
+// checkFinishedSegments verifies what the heads of the destination do not show of the other segments, which have all finished:
+// that the source still has what they have read, and that the destination still has their holds.
+func (r *copyRun) checkFinishedSegments(ctx context.Context) error {
+	locks, err := r.lock.fetchOtherLocks(ctx)
+	if err != nil {
+		return err
+	}
+	locks = slices.DeleteFunc(locks, func(lock *pb.WriteLock) bool { return lock.SourceClusterId != r.lock.held.SourceClusterId })
+	err = job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, locks, func(ctx context.Context, lock *pb.WriteLock) error {
+		seen, err := decodeSourceHistory(lock)
+		if err != nil {
+			return err
+		}
+		return r.lock.verifySourceHistory(ctx, seen, lock.Interval())
+	})
+	if err != nil {
+		return err
+	}
+	segmentCount := r.options.Segment.GetProcessCount()
+	var otherIndexes []int
+	for index := range segmentCount {
+		if index != r.options.Segment.Index {
+			otherIndexes = append(otherIndexes, index)
+		}
+	}
+	lacksHolds := make([]bool, segmentCount)
+	err = job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, otherIndexes, func(ctx context.Context, index int) (err error) {
+		lacksHolds[index], err = r.hasLostHolds(ctx, position.Segment(uint64(index), uint64(segmentCount)), locks)
+		return err
+	})
+	if err != nil || !slices.Contains(lacksHolds, true) {
+		return err
+	}
+	lost := &writejob.LostSegmentsError{SegmentCount: segmentCount, Cause: "the destination lacks legal holds in finished segments"}
+	for _, index := range otherIndexes {
+		if lacksHolds[index] {
+			lost.Indexes = append(lost.Indexes, uint32(index))
+		}
+	}
+	return lost
+}
+
+// hasLostHolds reports whether the holds of the destination in segment have changed since its finish, and lack one of the source.
+func (r *copyRun) hasLostHolds(ctx context.Context, segment position.Interval, locks []*pb.WriteLock) (bool, error) {
+	digest, err := computeHoldDigest(ctx, r.destination, segment)
+	if err != nil {
+		return false, fmt.Errorf("destination: %w", err)
+	}
+	if slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.HoldDigest == digest && lock.Interval().Overlaps(segment) }) {
+		return false, nil
+	}
+	holds := r.newHoldCopier()
+	holds.query.Interval = segment
+	differences, err := holds.findDifferences(ctx)
+	return differences.hasUnenforced, err
 }

@@ -163,22 +163,36 @@ func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.Write
 	if !isResumed && (l.options.Overwrite || (!l.isOwn(lock) && !l.isFinishedCopyOfSource(lock))) {
 		return nil
 	}
-	var seen watermark.Set
-	if len(lock.SourceWatermarks) > 0 {
-		if err := json.Unmarshal(lock.SourceWatermarks, &seen); err != nil {
-			return job.NewInputError("the destination's record of the last copy is unreadable: %v; %s", err, overwriteAdvice)
-		}
+	seen, err := decodeSourceHistory(lock)
+	if err != nil {
+		return err
 	}
-	if !isResumed && (len(lock.SourceWatermarks) == 0 || isTruncated(&seen, lock.Interval())) {
+	if !isResumed && (len(lock.SourceWatermarks) == 0 || isTruncated(seen, lock.Interval())) {
 		return job.NewInputError("the last copy has not recorded every partition of the source in the interval %s, so a loss of writes there "+
 			"cannot be ruled out: if the source was neither recovered nor restored since, pass --overwrite once", archive.FormatInterval(lock.Interval()))
 	}
-	err := continuity.CheckOnce(ctx, l.source, continuity.Options{Interval: lock.Interval(), Saved: &seen, Advice: sourceRollbackAdvice})
+	err = l.verifySourceHistory(ctx, seen, lock.Interval())
 	if _, isRollback := errors.AsType[*continuity.RollbackError](err); isRollback && !isResumed {
 		return job.NewInputError("the source was recovered or restored since the last copy, so only the destination may have some of its writes, "+
 			"as in the interval %s: export the destination, and then pass --overwrite once", archive.FormatInterval(lock.Interval()))
 	}
-	if err != nil {
+	return err
+}
+
+// decodeSourceHistory returns an empty set if lock has no history.
+func decodeSourceHistory(lock *pb.WriteLock) (*watermark.Set, error) {
+	seen := &watermark.Set{}
+	if len(lock.SourceWatermarks) > 0 {
+		if err := json.Unmarshal(lock.SourceWatermarks, seen); err != nil {
+			return nil, job.NewInputError("the destination's record of the last copy is unreadable: %v; %s", err, overwriteAdvice)
+		}
+	}
+	return seen, nil
+}
+
+// verifySourceHistory returns a *continuity.RollbackError if the source has lost writes in interval since seen.
+func (l *destinationLock) verifySourceHistory(ctx context.Context, seen *watermark.Set, interval position.Interval) error {
+	if err := continuity.CheckOnce(ctx, l.source, continuity.Options{Interval: interval, Saved: seen, Advice: sourceRollbackAdvice}); err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
 	return nil

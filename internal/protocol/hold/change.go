@@ -27,20 +27,25 @@ func DecodeChange(change *pb.HoldChange) ([]Hold, error) {
 	return holds, nil
 }
 
-// NeedsAdmin reports whether request removes holds, unless it is from a copy that has the lock and removes only carried ones.
+// NeedsAdmin reports whether request removes or suspends holds.
 func NeedsAdmin(request *pb.WriteRequest) bool {
-	if !request.HoldChange.GetIsRemoval() {
-		return false
+	if request.LockGeneration == 0 || request.HoldChange == nil {
+		return request.HoldChange.GetIsRemoval()
 	}
 	holds, _ := Decode(request.HoldChange.Holds) // A malformed change has no effect.
-	return request.LockGeneration == 0 || slices.ContainsFunc(holds, func(h Hold) bool { return h.SourceID == 0 })
+	return request.HoldChange.IsRemoval || slices.ContainsFunc(holds, Hold.IsSuspended)
 }
 
 // Add returns t with holds, which are sorted and distinct. A hold that t has keeps its Generation, and its SourceID unless the added one has none.
 // It returns a non-retryable error if a key or a prefix would exceed MaxCaseCount.
-func (t *Table) Add(holds []Hold) (*Table, error) {
+func (t *Table) Add(holds []Hold) (*Table, error) { return t.add(holds, false) }
+
+// Renew is Add, except that a carried hold replaces the Generation of one from the same source.
+func (t *Table) Renew(holds []Hold) (*Table, error) { return t.add(holds, true) }
+
+func (t *Table) add(holds []Hold, isRenewal bool) (*Table, error) {
 	next := t.merge(holds, func(stored *Hold, added Hold) *Hold {
-		if stored == nil {
+		if stored == nil || (isRenewal && added.SourceID != 0 && added.SourceID == stored.SourceID) {
 			return &added
 		}
 		if added.SourceID == 0 {

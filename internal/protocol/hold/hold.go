@@ -36,6 +36,9 @@ type Hold struct {
 	Generation uint32
 }
 
+// IsSuspended reports whether h lets the copy that has the lock change its keys. It refuses every other writer.
+func (h Hold) IsSuspended() bool { return h.SourceID != 0 && h.Generation == 0 }
+
 // New returns a valid hold on key or on prefix, or a non-retryable error.
 func New(caseID string, key, prefix []byte) (Hold, error) {
 	h := Hold{Key: key, Case: caseID}

@@ -176,6 +176,18 @@ func (t *Table) Covers(key []byte, isPrefix bool) bool {
 	return false
 }
 
+// IsSuspendedAt reports whether every hold that covers key is suspended.
+func (t *Table) IsSuspendedAt(key []byte) bool {
+	for prefix := range t.iteratePrefixes(position.HashKey(key), key) {
+		for e := range t.iterateAt(prefix) {
+			if (e.isPrefix() || len(prefix) == len(key)) && !e.decode("").IsSuspended() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // iteratePrefixes yields each Key of the holds with hash that is a prefix of key, the longest first. Such a Key lies
 // between a prefix and key, so it is also a prefix of the last hold up to key.
 func (t *Table) iteratePrefixes(hash uint64, key []byte) iter.Seq[[]byte] {

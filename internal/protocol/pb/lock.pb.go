@@ -101,8 +101,12 @@ type WriteLock struct {
 	CutOver *CutOver `protobuf:"bytes,9,opt,name=cut_over,json=cutOver,proto3" json:"cut_over,omitempty"`
 	// The acquisition has not relied on an empty interval, so a successor need not check that. Nodes do not read it.
 	MayHaveRecords bool `protobuf:"varint,10,opt,name=may_have_records,json=mayHaveRecords,proto3" json:"may_have_records,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the holds that the segment of a job had in the destination at its finish, or is 0. Nodes do not read it.
+	HoldDigest uint64 `protobuf:"fixed64,11,opt,name=hold_digest,json=holdDigest,proto3" json:"hold_digest,omitempty"`
+	// From feature level 3: the holder replaces the generation of a carried hold by adding it again, and a suspended hold refuses only other writers.
+	RenewsHolds   bool `protobuf:"varint,12,opt,name=renews_holds,json=renewsHolds,proto3" json:"renews_holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteLock) Reset() {
@@ -205,12 +209,28 @@ func (x *WriteLock) GetMayHaveRecords() bool {
 	return false
 }
 
-// CutOver identifies the version counters of the read-only source in [start, end), the segment of the copy.
+func (x *WriteLock) GetHoldDigest() uint64 {
+	if x != nil {
+		return x.HoldDigest
+	}
+	return 0
+}
+
+func (x *WriteLock) GetRenewsHolds() bool {
+	if x != nil {
+		return x.RenewsHolds
+	}
+	return false
+}
+
+// CutOver identifies the state of the read-only source in [start, end), the segment of the copy.
 type CutOver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	VersionDigest uint64                 `protobuf:"fixed64,3,opt,name=version_digest,json=versionDigest,proto3" json:"version_digest,omitempty"`
+	// The same for each Watermark.write_digest, or 0 if one is unknown.
+	WriteDigest   uint64 `protobuf:"fixed64,4,opt,name=write_digest,json=writeDigest,proto3" json:"write_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +282,13 @@ func (x *CutOver) GetEnd() []byte {
 func (x *CutOver) GetVersionDigest() uint64 {
 	if x != nil {
 		return x.VersionDigest
+	}
+	return 0
+}
+
+func (x *CutOver) GetWriteDigest() uint64 {
+	if x != nil {
+		return x.WriteDigest
 	}
 	return 0
 }
@@ -377,7 +404,7 @@ var File_internal_protocol_pb_lock_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_lock_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/protocol/pb/lock.proto\x12\x10telwick.internal\"\xf3\x02\n" +
+	"\x1finternal/protocol/pb/lock.proto\x12\x10telwick.internal\"\xb7\x03\n" +
 	"\tWriteLock\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x121\n" +
@@ -391,11 +418,15 @@ const file_internal_protocol_pb_lock_proto_rawDesc = "" +
 	"\x11source_watermarks\x18\b \x01(\fR\x10sourceWatermarks\x124\n" +
 	"\bcut_over\x18\t \x01(\v2\x19.telwick.internal.CutOverR\acutOver\x12(\n" +
 	"\x10may_have_records\x18\n" +
-	" \x01(\bR\x0emayHaveRecords\"X\n" +
+	" \x01(\bR\x0emayHaveRecords\x12\x1f\n" +
+	"\vhold_digest\x18\v \x01(\x06R\n" +
+	"holdDigest\x12!\n" +
+	"\frenews_holds\x18\f \x01(\bR\vrenewsHolds\"{\n" +
 	"\aCutOver\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
-	"\x0eversion_digest\x18\x03 \x01(\x06R\rversionDigest\"?\n" +
+	"\x0eversion_digest\x18\x03 \x01(\x06R\rversionDigest\x12!\n" +
+	"\fwrite_digest\x18\x04 \x01(\x06R\vwriteDigest\"?\n" +
 	"\n" +
 	"WriteLocks\x121\n" +
 	"\x05locks\x18\x01 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\"\xb2\x01\n" +

@@ -1527,7 +1527,9 @@ type Watermark struct {
 	// For how many nanoseconds the replica has had recovery_epoch. It is 0 without a recovery, and in the reply to a write.
 	MinRecoveryAge int64 `protobuf:"varint,9,opt,name=min_recovery_age,json=minRecoveryAge,proto3" json:"min_recovery_age,omitempty"`
 	// Uptime.duration of the node. It is 0 in the reply to a write.
-	Uptime        int64 `protobuf:"varint,60,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	Uptime int64 `protobuf:"varint,60,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	// Only with is_read_only, and not from release 0.4.0: identifies the applied writes. Unlike next_version, no refused write changes it.
+	WriteDigest   uint64 `protobuf:"fixed64,10,opt,name=write_digest,json=writeDigest,proto3" json:"write_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,6 +1630,13 @@ func (x *Watermark) GetMinRecoveryAge() int64 {
 func (x *Watermark) GetUptime() int64 {
 	if x != nil {
 		return x.Uptime
+	}
+	return 0
+}
+
+func (x *Watermark) GetWriteDigest() uint64 {
+	if x != nil {
+		return x.WriteDigest
 	}
 	return 0
 }
@@ -2086,6 +2095,8 @@ type PageRequest struct {
 	ValueDigests bool `protobuf:"varint,9,opt,name=value_digests,json=valueDigests,proto3" json:"value_digests,omitempty"`
 	// Asks for a header with cached_intervals, and no page.
 	ListsCachedIntervals bool `protobuf:"varint,13,opt,name=lists_cached_intervals,json=listsCachedIntervals,proto3" json:"lists_cached_intervals,omitempty"`
+	// Releases 0.2.0 and 0.3.0 always set it, under another name, and no later one does.
+	PrecedesHolds bool `protobuf:"varint,14,opt,name=precedes_holds,json=precedesHolds,proto3" json:"precedes_holds,omitempty"`
 	// The symbols that the page may leave out.
 	KnownSymbols []*KnownSymbols `protobuf:"bytes,15,rep,name=known_symbols,json=knownSymbols,proto3" json:"known_symbols,omitempty"`
 	// Lets the node answer with a change page. It may always answer with a complete one.
@@ -2197,6 +2208,13 @@ func (x *PageRequest) GetValueDigests() bool {
 func (x *PageRequest) GetListsCachedIntervals() bool {
 	if x != nil {
 		return x.ListsCachedIntervals
+	}
+	return false
+}
+
+func (x *PageRequest) GetPrecedesHolds() bool {
+	if x != nil {
+		return x.PrecedesHolds
 	}
 	return false
 }
@@ -3513,7 +3531,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1b\n" +
-	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\xd0\x02\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\xf3\x02\n" +
 	"\tWatermark\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
@@ -3525,7 +3543,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
 	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
-	"\x06uptime\x18< \x01(\x03R\x06uptime\"\x8f\x01\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\x12!\n" +
+	"\fwrite_digest\x18\n" +
+	" \x01(\x06R\vwriteDigest\"\x8f\x01\n" +
 	"\fWriteDetails\x12H\n" +
 	"\x0ffailure_reasons\x18\x01 \x03(\x0e2\x1f.telwick.internal.FailureReasonR\x0efailureReasons\x12!\n" +
 	"\fsum_ordinals\x18\x02 \x03(\rR\vsumOrdinals\x12\x12\n" +
@@ -3559,7 +3579,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x15has_read_tags_at_once\x18\x05 \x01(\bR\x11hasReadTagsAtOnce\"~\n" +
 	"\x11ListHoldsResponse\x12.\n" +
 	"\x04page\x18\x01 \x01(\v2\x1a.telwick.internal.HoldPageR\x04page\x129\n" +
-	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xdf\x04\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\x80\x05\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -3571,13 +3591,14 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
 	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
 	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x124\n" +
-	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x12C\n" +
+	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x12%\n" +
+	"\x0eprecedes_holds\x18\x0e \x01(\bR\rprecedesHolds\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
 	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\x12\x15\n" +
 	"\x06cut_id\x18A \x01(\x06R\x05cutId\x12,\n" +
 	"\x12notice_interval_ms\x18n \x01(\rR\x10noticeIntervalMs\x12@\n" +
 	"\flisting_mode\x18o \x01(\x0e2\x1d.telwick.internal.ListingModeR\vlistingMode\x12\x1a\n" +
-	"\bcontains\x18\x10 \x01(\fR\bcontainsJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
+	"\bcontains\x18\x10 \x01(\fR\bcontains\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +

@@ -30,6 +30,8 @@ type Watermark struct {
 	SendTime time.Time
 	// IsReadOnly reports that the partition rejected all writes when its counter was MinVersion.
 	IsReadOnly bool
+	// WriteDigest identifies the applied writes of a read-only partition. It is 0 if it is unknown.
+	WriteDigest uint64
 	// Head follows every write that a page or a write reply reflects. Gets of keys have none.
 	Head Head
 	// IsHeadShared reports that any replica of the owner of HeadPosition can verify Head. That is the start

@@ -44,6 +44,9 @@ func (s *service) listHolds(ctx context.Context, query *pb.HoldQuery) (*pb.ListH
 	return &pb.ListHoldsResponse{Page: page, Watermark: watermark}, nil
 }
 
+// GetHolds returns the holds of the replica as it passed the barrier.
+func (r *Reader) GetHolds() *hold.Table { return r.holds }
+
 func (s *service) findHolds(ctx context.Context, cutID uint64, p position.Position) (*hold.Table, *pb.Watermark, error) {
 	if cutID != 0 {
 		reader, err := s.pins.OpenReader(cutID, p, nil, nil)

@@ -73,7 +73,8 @@ func (s *State) GetHolds() *hold.Table { return s.holds.current.Load() }
 func (a *Applier) GetHolds() *hold.Table { return a.state.GetHolds() }
 
 // applyHoldChange uses a version, so that the history shows whether a restore has undone the change.
-func (s *State) applyHoldChange(change *pb.HoldChange) (rejection *pb.Error) {
+func (s *State) applyHoldChange(request *pb.WriteRequest) (rejection *pb.Error) {
+	change := request.HoldChange
 	holds, err := hold.DecodeChange(change)
 	next := s.GetHolds()
 	switch {
@@ -86,7 +87,11 @@ func (s *State) applyHoldChange(change *pb.HoldChange) (rejection *pb.Error) {
 				holds[i].Generation = uint32(s.applied.NextVersion)
 			}
 		}
-		next, err = next.Add(holds)
+		if s.locks.renewsHolds(request) {
+			next, err = next.Renew(holds)
+		} else {
+			next, err = next.Add(holds)
+		}
 	}
 	if err != nil {
 		return pb.ToError(err)
@@ -112,8 +117,9 @@ func (s *State) checkHolds(batch *storage.Batch, request *pb.WriteRequest) (reje
 	var heldOrdinals []uint32
 	// createdVersions has the covered keys that earlier mutations of request create.
 	var createdVersions map[string]uint64
+	renewsHolds := s.locks.renewsHolds(request)
 	checkMutation := func(mutation *pb.Mutation) (err error) {
-		if mutation.CheckOnly || !s.holds.covers(mutation.Key) {
+		if mutation.CheckOnly || !s.holds.covers(mutation.Key) || (renewsHolds && holds.IsSuspendedAt(mutation.Key)) {
 			return nil
 		}
 		version := createdVersions[string(mutation.Key)]

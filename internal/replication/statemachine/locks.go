@@ -65,6 +65,12 @@ func (t *lockTable) checkHolder(request *pb.WriteRequest) *pb.Error {
 	return nil
 }
 
+// renewsHolds reports whether request, which has passed checkHolder, is under a lock with RenewsHolds.
+func (t *lockTable) renewsHolds(request *pb.WriteRequest) bool {
+	return request.LockGeneration != 0 &&
+		slices.ContainsFunc(t.list, func(lock *pb.WriteLock) bool { return lock.Generation == request.LockGeneration && lock.RenewsHolds })
+}
+
 // checkUnlocked rejects a request that reaches into a held lock.
 func (t *lockTable) checkUnlocked(request *pb.WriteRequest) *pb.Error {
 	if !t.hasHeld {

@@ -77,7 +77,7 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
 		results.failedOrdinals = s.applyLockChange(request)
 	case pb.WriteHoldChange:
-		rejection = s.applyHoldChange(request.HoldChange)
+		rejection = s.applyHoldChange(request)
 	case pb.WriteGrant:
 	}
 	if rejection != nil || err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -274,6 +275,8 @@ func TestScannersProgressWhenHalfStopReading(t *testing.T) {
 }
 
 func (*mockReplica) AddHead(watermark *pb.Watermark) *pb.Watermark { return watermark }
+
+func (*mockReplica) GetHolds() *hold.Table { return nil }
 
 func (*mockReplica) Continues(*pb.ChangeRequest) bool { return false }
 
