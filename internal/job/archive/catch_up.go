@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/telwick/telwick/internal/encoding/page"
@@ -46,11 +47,38 @@ func isLineFile(name string) bool {
 
 // applyCatchUp adds the catch-up of e to pass.
 func (e *Export) applyCatchUp(pass Cursor, interval position.Interval) Cursor {
-	files := findOverlapping(e.CatchUpFiles, interval)
-	if (!e.hasLineCatchUp() && !e.hasSalvagedCatchUp) || len(files) == 0 {
-		return e.applyChanges(pass, files, interval)
+	if !e.hasLineCatchUp() && !e.hasSalvagedCatchUp {
+		return e.applyChanges(pass, findOverlapping(e.CatchUpFiles, interval), interval)
 	}
-	return &unionCursor{pass: pass, added: e.newCatchUpCursor(files[0].Name, files, interval), needsPass: true, needsAdded: true}
+	for _, files := range e.findCatchUpLayers(interval) {
+		pass = &unionCursor{pass: pass, added: e.newCatchUpCursor(files[0].Name, files, interval), needsPass: true, needsAdded: true}
+	}
+	return pass
+}
+
+// findCatchUpLayers divides the CatchUpFiles that overlap interval into lists of disjoint files of one format, each in position order.
+func (e *Export) findCatchUpLayers(interval position.Interval) (layers [][]File) {
+	for _, file := range e.CatchUpFiles {
+		if !file.Interval.Overlaps(interval) {
+			continue
+		}
+		index := slices.IndexFunc(layers, func(files []File) bool {
+			last := files[len(files)-1]
+			return !last.Interval.Overlaps(file.Interval) && isLineFile(last.Name) == isLineFile(file.Name)
+		})
+		if index < 0 {
+			index, layers = len(layers), append(layers, nil)
+		}
+		layers[index] = append(layers[index], file)
+	}
+	return layers
+}
+
+// addSalvagedFiles adds files of catch-ups or updates that no manifest lists.
+func (e *Export) addSalvagedFiles(files ...File) {
+	e.CatchUpFiles = append(e.CatchUpFiles, files...)
+	e.hasSalvagedCatchUp = len(e.CatchUpFiles) > 0
+	sortFiles(e.CatchUpFiles)
 }
 
 // newCatchUpCursor reads only the records of files, which have the format of the file called name.

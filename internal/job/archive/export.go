@@ -39,8 +39,12 @@ type Export struct {
 	// lacksBase reports that the data files are change files whose base is lost or unknown.
 	lacksBase bool
 	// hasSalvagedCatchUp reports that no manifest lists CatchUpFiles. They are then the files of a catch-up or of updates, which
-	// may be incomplete or follow an obsolete pass, so only their records are read.
+	// may overlap, be incomplete or follow an obsolete pass, so only their records are read.
 	hasSalvagedCatchUp bool
+	// logs is set by openUnfinished. The first is that of the passes.
+	logs []*checkpointLog
+	// damageNotices names the files whose loss OpenPartial has found, and that FindIncomplete does not show.
+	damageNotices []string
 	// unlisted, unless it is nil, reads the intervals between the Files of an increment, without its base.
 	unlisted *Export
 	// omitted holds the intervals of the files that OmitFiles was given.
@@ -152,27 +156,6 @@ func readManifestFile(ctx context.Context, store blob.Store, name string) (*Expo
 		return &Export{Manifest: *manifest, ManifestSHA256: document.SHA256, Store: store, Protection: document.Protection, hasChecksum: true}, nil
 	}
 	return &Export{Manifest: *manifest, ManifestSHA256: computeDigest(content), Store: store, hasChecksum: hasChecksum(content)}, nil
-}
-
-func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {
-	log, _, err := readLog(ctx, store, 0)
-	if err != nil {
-		return nil, err
-	}
-	export := &Export{Store: store}
-	if log.last != nil {
-		// A running export may have committed files that the first listing lacks.
-		listing, err := store.List(ctx)
-		if err != nil {
-			return nil, err
-		}
-		export.Header, export.Files = log.last.Header, log.selectPresentFiles(listing)
-		if err := export.addUnfinishedUpdates(ctx, listing); err != nil {
-			return nil, err
-		}
-		return export, export.validate("checkpoints")
-	}
-	return export, nil
 }
 
 // IsFinished reports whether the export has a manifest.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func newRemovalError(store blob.Store, file *File) error {
 }
 
 // writeWithCopy is write for a whole export.
-func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing map[string]int64) error {
+func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing map[string]int64, writer *Session) error {
 	if m.Watermarks != nil {
 		m.Watermarks = new(m.Watermarks.Summarize()) // Only a resume needs every head.
 	}
@@ -82,7 +83,7 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 	if err := writeManifestCopy(ctx, store, content); err != nil {
 		return err
 	}
-	err := m.write(ctx, store, listing, content)
+	err := m.write(ctx, store, listing, content, writer)
 	if errors.Is(err, ErrFenced) {
 		deleteRejectedCopy(ctx, store, content)
 	}
@@ -90,11 +91,17 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 }
 
 // write stores content, which encodes m, and deletes the files of listing that it supersedes. listing must be the result of checkFiles.
-func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[string]int64, content []byte) error {
+// writer, unless it is nil, leaves the manifest to a successor.
+func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[string]int64, content []byte, writer *Session) error {
 	isListed := collectNames(slices.Concat(m.listAllFiles(), m.HoldFiles))
 	isListed[formatManifestCopyName(computeDigest(content))] = true
 	if err := deleteFiles(ctx, store, listing, func(name string) bool { return isReadWithoutManifest(name, listing[name]) && !isListed[name] }); err != nil {
 		return err
+	}
+	if writer != nil { // The deletions can outlast its lease.
+		if isTakenOver, err := hasFile(ctx, store, formatCheckpointName(writer.lastSequence+1)); isTakenOver || err != nil {
+			return cmp.Or(err, ErrFenced)
+		}
 	}
 	if err := createExclusively(ctx, store, ManifestName, content); err != nil {
 		return err

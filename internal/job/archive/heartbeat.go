@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/job/blob"
 )
@@ -28,7 +29,7 @@ type heartbeat struct {
 	cancel context.CancelFunc
 	loop   sync.WaitGroup
 
-	mutex sync.Mutex
+	mutex chanlock.Lock
 	// name is that of the latest file.
 	name string
 	// obsoleteName, unless empty, is that of another file which the process may have created.
@@ -37,7 +38,7 @@ type heartbeat struct {
 
 // startHeartbeat returns once the first file exists. The caller must stop the result.
 func startHeartbeat(ctx context.Context, store blob.Store, index int, interval time.Duration) (*heartbeat, error) {
-	h := &heartbeat{store: store, prefix: formatHeartbeatPrefix(index)}
+	h := &heartbeat{store: store, mutex: chanlock.New(), prefix: formatHeartbeatPrefix(index)}
 	// A cancelled request could still create its file.
 	requestCtx := context.WithoutCancel(ctx)
 	if err := h.replaceFile(requestCtx); err != nil {

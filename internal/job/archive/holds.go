@@ -23,7 +23,7 @@ import (
 )
 
 // A hold file has every legal hold of its interval, also in an increment. Its name is random, so it needs no staging: one that
-// no document lists is never read. A File without a name records, until the manifest, that its interval has no hold.
+// no document lists is read only by OpenPartial. A File without a name records, until the manifest, that its interval has no hold.
 
 const (
 	// holdsVersion is the format version of a manifest or a round with a hold file, which an earlier reader would ignore.
@@ -103,7 +103,7 @@ func validateHoldFiles(documentName string, files []File) error {
 	return nil
 }
 
-// ListHolds yields the holds that start in interval, in order. It ends after an error.
+// ListHolds yields the holds that start in interval. They are in order and distinct if e is finished. It ends after an error.
 func (e *Export) ListHolds(ctx context.Context, interval position.Interval) iter.Seq2[hold.Hold, error] {
 	return func(yield func(hold.Hold, error) bool) {
 		for _, file := range e.ListHoldFiles() {
@@ -137,35 +137,69 @@ func (e *Export) readHoldFile(ctx context.Context, file File, visit func(hold.Ho
 		return err
 	}
 	defer content.Close()
+	count, isStopped := int64(0), false
+	err = decodeHolds(content, file.Interval, func(h hold.Hold) bool {
+		count, isStopped = count+1, !visit(h)
+		return !isStopped
+	})
+	switch {
+	case isIOError(err):
+		return err
+	case err != nil:
+		return e.newFileError(file, err)
+	case count != file.RecordCount && !isStopped:
+		return e.newFileError(file, fmt.Errorf("%d holds, expected %d", count, file.RecordCount))
+	}
+	return nil
+}
+
+// describeHoldFile is describeFile for a hold file, whose Zstandard frame has a checksum.
+func (e *Export) describeHoldFile(ctx context.Context, name string) (File, error) {
+	content, err := e.Store.Open(ctx, name)
+	if err != nil {
+		return File{}, err
+	}
+	defer content.Close()
+	file, checksum := File{Name: name, Interval: position.Interval{Start: position.End()}}, xxh3.New()
+	err = decodeHolds(io.TeeReader(content, io.MultiWriter(checksum, (*sizeCounter)(&file.Size))), position.All(), func(h hold.Hold) bool {
+		start := position.OfKey(h.Key)
+		file.Interval = position.Interval{Start: position.Min(file.Interval.Start, start), End: position.Max(file.Interval.End, start.Successor())}
+		file.RecordCount++
+		return true
+	})
+	if err == nil && file.RecordCount == 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil && !isIOError(err) {
+		err = newCorruptionError(name, "%v", err)
+	}
+	file.Checksum = formatChecksum(checksum)
+	return file, err
+}
+
+// decodeHolds calls visit for each hold of content, until that returns false. Each must start in interval.
+func decodeHolds(content io.Reader, interval position.Interval, visit func(hold.Hold) bool) error {
 	decompressor, err := zstd.NewReader(content, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(holdWindowSize))
 	if err != nil {
 		return err
 	}
 	defer decompressor.Close()
-	lines, count := bufio.NewScanner(decompressor), int64(0)
-	for ; lines.Scan(); count++ {
+	lines := bufio.NewScanner(decompressor)
+	for lineNumber := 1; lines.Scan(); lineNumber++ {
 		var decoded hold.JSON
 		var h hold.Hold
 		if err = json.Unmarshal(lines.Bytes(), &decoded, json.RejectUnknownMembers(true)); err == nil {
 			h, err = decoded.ToHold()
 		}
-		if err == nil && !file.Interval.ContainsKey(position.HashKey(h.Key), h.Key) {
+		if err == nil && !interval.ContainsKey(position.HashKey(h.Key), h.Key) {
 			err = errors.New("it is outside the file's interval")
 		}
 		if err != nil && lines.Err() == nil {
-			return e.newFileError(file, fmt.Errorf("hold %d: %w", count+1, err))
+			return fmt.Errorf("hold %d: %w", lineNumber, err)
 		}
 		if err == nil && !visit(h) {
 			return nil
 		}
 	}
-	switch err := lines.Err(); {
-	case isIOError(err):
-		return err
-	case err != nil:
-		return e.newFileError(file, err)
-	case count != file.RecordCount:
-		return e.newFileError(file, fmt.Errorf("%d holds, expected %d", count, file.RecordCount))
-	}
-	return nil
+	return lines.Err()
 }

@@ -81,6 +81,8 @@ type checkpointLog struct {
 	// header is that of a checkpoint or a segment's manifest, or nil if there is neither.
 	header *Header
 	files  []StagedFile
+	// holdFiles has those of every checkpoint and manifest, in the order of files.
+	holdFiles []File
 }
 
 // readLog returns the logs of one update in store, or with updateNumber 0 those of the passes, and the listing that led to them.
@@ -98,6 +100,7 @@ func readLog(ctx context.Context, store blob.Store, updateNumber int) (log *chec
 	return log, listing, err
 }
 
+// readCheckpoints also returns a log with fs.ErrNotExist, which then lacks the documents that were deleted since listing.
 func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]int64, updateNumber int) (*checkpointLog, error) {
 	var sequences []int
 	for name := range listing {
@@ -110,23 +113,30 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 	for i, sequence := range sequences {
 		names[i] = formatCheckpointName(sequence)
 	}
-	checkpoints, err := readDocuments[checkpoint](ctx, store, names, checkpointFormatVersion)
-	if err != nil {
-		return nil, err
+	checkpoints, absenceErr := readDocuments[checkpoint](ctx, store, names, checkpointFormatVersion)
+	if absenceErr != nil && !errors.Is(absenceErr, fs.ErrNotExist) {
+		return nil, absenceErr
 	}
 	log, earlierSegmentFileCount := &checkpointLog{}, 0
 	for i, entry := range checkpoints {
+		if entry == nil {
+			continue
+		}
 		if sequences[i]/sequencesPerSegment != log.lastSequence/sequencesPerSegment {
 			earlierSegmentFileCount = len(log.files)
 		}
 		if entry.IsSnapshot {
 			log.files = log.files[:earlierSegmentFileCount]
 		}
+		if entry.IsDiscarded {
+			log.holdFiles = nil
+		}
+		log.holdFiles = append(log.holdFiles, entry.HoldFiles...)
 		entry.FormatVersion = entry.getVersion() // The header becomes the manifest's.
 		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
 		log.header = &entry.Header
 	}
-	for i := len(checkpoints) - 1; i > 0 && checkpoints[i].OmitsKnownHeads; i-- {
+	for i := len(checkpoints) - 1; absenceErr == nil && i > 0 && checkpoints[i].OmitsKnownHeads; i-- {
 		if earlier := checkpoints[i-1].Watermarks; earlier != nil && log.last.Watermarks != nil {
 			log.last.Watermarks.AddHeadsOf(earlier)
 		}
@@ -134,7 +144,7 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 	if err := log.addManifests(ctx, store, listPartManifests(listing, updateNumber)); err != nil {
 		return nil, err
 	}
-	return log, nil
+	return log, absenceErr
 }
 
 // addManifests adds the finished parts whose manifests have names.
@@ -144,7 +154,7 @@ func (l *checkpointLog) addManifests(ctx context.Context, store blob.Store, name
 		return err
 	}
 	for _, manifest := range manifests {
-		l.header = &manifest.Header
+		l.header, l.holdFiles = &manifest.Header, append(l.holdFiles, manifest.HoldFiles...)
 		for _, file := range manifest.Files {
 			l.files = append(l.files, StagedFile{File: file})
 		}
@@ -161,8 +171,9 @@ func listPartManifests(listing map[string]int64, updateNumber int) []string {
 	return names
 }
 
+// readDocuments reads on after an absent document, which stays nil.
 func readDocuments[Document Manifest | checkpoint | updatePlan](ctx context.Context, store blob.Store, names []string, supportedVersion int) ([]*Document, error) {
-	documents := make([]*Document, len(names))
+	documents, absenceErrs := make([]*Document, len(names)), make([]error, len(names))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxStoreRequests)
 	for i, name := range names {
@@ -170,11 +181,14 @@ func readDocuments[Document Manifest | checkpoint | updatePlan](ctx context.Cont
 			content, err := readDocument(ctx, store, name)
 			if err == nil {
 				documents[i], err = decodeDocument[Document](name, content, supportedVersion)
+			} else if errors.Is(err, fs.ErrNotExist) {
+				absenceErrs[i], err = err, nil
 			}
 			return err
 		})
 	}
-	return documents, reads.Wait()
+	err := reads.Wait()
+	return documents, cmp.Or(err, cmp.Or(absenceErrs...))
 }
 
 // selectPresentFiles omits the committed files that are still staged, or have since been replaced,
@@ -188,7 +202,16 @@ func (l *checkpointLog) selectPresentFiles(listing map[string]int64) (files []Fi
 	return selectLatest(files)
 }
 
-// selectLatest drops each of files that a later one overlaps, and sorts the rest by position.
+// findAbsentFiles returns the committed files that listing lacks, and that no later file has replaced.
+func (l *checkpointLog) findAbsentFiles(listing map[string]int64) (files []File) {
+	for _, file := range l.files {
+		files = append(files, file.File)
+	}
+	return slices.DeleteFunc(selectLatest(files), func(file File) bool { return file.isIn(listing) })
+}
+
+// selectLatest drops each of files that a later one overlaps, and sorts the rest by position. It suits only files that replace
+// each other, which those of two updates do not.
 func selectLatest(files []File) (latest []File) {
 	var covered position.Set
 	for _, file := range slices.Backward(files) {

@@ -26,7 +26,7 @@ func (u *Unfinished) startPart(ctx context.Context, id partID, header Header) (*
 	session.Header.Watermarks = clipWatermarks(header.Watermarks, interval)
 	checkResume := func(existing Header) error { return u.checkMember("checkpoints", existing) }
 	if id.updateNumber == 0 { // Another update replaces one that has lost a file.
-		if err := session.reopenIfDamaged(ctx, view, checkResume); err != nil {
+		if err := u.reopenIfDamaged(ctx, session, view, checkResume); err != nil {
 			return nil, err
 		}
 	}
@@ -39,7 +39,7 @@ func (u *Unfinished) startPart(ctx context.Context, id partID, header Header) (*
 
 // reopenIfDamaged turns the finished part of s, which has not started, back into an unfinished one if one of its files is
 // missing or truncated.
-func (s *Session) reopenIfDamaged(ctx context.Context, view partStore, checkResume func(Header) error) error {
+func (u *Unfinished) reopenIfDamaged(ctx context.Context, s *Session, view partStore, checkResume func(Header) error) error {
 	name := view.formatManifestName()
 	content, err := readOptionalDocument(ctx, view.Store, name)
 	if content == nil || err != nil {
@@ -51,6 +51,10 @@ func (s *Session) reopenIfDamaged(ctx context.Context, view partStore, checkResu
 	}
 	listing, err := view.List(ctx)
 	if err != nil || findLostFile(manifest.Files, listing) == nil {
+		return err
+	}
+	// The plan precedes the deletion of the pass, so this check must follow the listing.
+	if isReplaced, err := u.isPassReplaced(ctx); isReplaced || err != nil {
 		return err
 	}
 	if err := checkResume(manifest.Header); err != nil {

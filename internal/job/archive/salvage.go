@@ -60,18 +60,24 @@ func openDamagedLink(ctx context.Context, location string, timeout time.Duration
 		if export.IsFinished() {
 			return export, nil
 		}
-		if isLeftover, err := export.hasLeftoverLog(ctx); err != nil || !isLeftover {
-			return export, err
-		}
-		if export.IsIncremental() { // Without its header, an increment would lose its base.
+		switch isLeftover, err := export.hasLeftoverLog(ctx); {
+		case err != nil:
+			return nil, err
+		case !isLeftover:
+			return export, export.addUnloggedFiles(ctx)
+		case export.IsIncremental(): // Without its header, an increment would lose its base.
 			return export, export.addUnlistedFiles(ctx)
 		}
 	}
-	export, err = describeFiles(ctx, &Export{Store: store})
+	var logs []*checkpointLog
+	if export != nil {
+		logs = export.logs
+	}
+	export, err = describeFiles(ctx, &Export{Store: store, logs: logs})
 	if err != nil || len(export.Files) > 0 {
 		return export, err
 	}
-	return describeFiles(ctx, &Export{Store: store, lacksBase: true})
+	return describeFiles(ctx, &Export{Store: store, logs: logs, lacksBase: true})
 }
 
 // hasLeftoverLog reports whether e, which has no manifest, was read from what a late process left in a finished export.
@@ -91,84 +97,115 @@ func (e *Export) hasLeftoverLog(ctx context.Context) (bool, error) {
 	return false, err
 }
 
-// addUnfinishedUpdates adds the records of the catch-ups and updates to e, which has no manifest. They may be the only copy of
-// writes that the cluster has lost.
-func (e *Export) addUnfinishedUpdates(ctx context.Context, listing map[string]int64) error {
-	lastNumber := 0
-	for name := range listing {
-		lastNumber = max(lastNumber, findUpdateNumber(name))
-	}
-	catchUps, err := readCatchUpLogs(ctx, e.Store, listing)
+// addUnloggedFiles completes e, which is from openUnfinished, with the updates and the holds whose checkpoints are lost.
+func (e *Export) addUnloggedFiles(ctx context.Context) error {
+	listing, err := e.Store.List(ctx)
 	if err != nil {
 		return err
 	}
-	var files []File
-	for _, log := range catchUps {
-		files = append(files, log.selectPresentFiles(listing)...)
-	}
-	for number := 1; number <= lastNumber; number++ {
-		log, _, err := readLog(ctx, e.Store, number)
-		if err != nil {
-			return err
+	e.reportAbsentFiles(listing)
+	for _, log := range e.logs {
+		for _, file := range log.files {
+			delete(listing, file.Name)
 		}
-		files = append(files, log.selectPresentFiles(listing)...)
 	}
-	e.CatchUpFiles = selectLatest(slices.DeleteFunc(files, func(file File) bool { return file.RecordCount == 0 }))
-	e.hasSalvagedCatchUp = len(e.CatchUpFiles) > 0
-	return nil
+	for _, file := range e.listLoggedHoldFiles() {
+		delete(listing, file.Name)
+	}
+	maps.DeleteFunc(listing, func(name string, _ int64) bool { return dataFileName.MatchString(name) && findUpdateNumber(name) == 0 })
+	return e.addDecodedFiles(ctx, listing, -1)
 }
 
-// addUnlistedFiles adds to the increment e the catch-up and the changed records that its leftover log does not list.
+// reportAbsentFiles adds a notice for each committed file of a catch-up or an update that listing lacks.
+func (e *Export) reportAbsentFiles(listing map[string]int64) {
+	for _, log := range e.logs[min(1, len(e.logs)):] {
+		for _, file := range log.findAbsentFiles(listing) {
+			if file.RecordCount > 0 {
+				e.damageNotices = append(e.damageNotices, e.checkListing(listing, []File{file}).Error())
+			}
+		}
+	}
+}
+
+// addUnlistedFiles adds to the increment e the catch-up, the changed records and the holds that its leftover log does not list.
 // A change file does not store the start of its interval, so the base cannot be applied to those.
 func (e *Export) addUnlistedFiles(ctx context.Context) (err error) {
-	e.unlisted, err = describeFiles(ctx, &Export{Store: e.Store, lacksBase: true})
+	e.unlisted, err = describeFiles(ctx, &Export{Store: e.Store, logs: e.logs, lacksBase: true})
 	if err == nil {
-		e.CatchUpFiles, e.hasSalvagedCatchUp = e.unlisted.CatchUpFiles, true
+		e.CatchUpFiles, e.HoldFiles, e.damageNotices, e.hasSalvagedCatchUp = e.unlisted.CatchUpFiles, e.unlisted.HoldFiles, e.unlisted.damageNotices, true
 	}
 	return err
 }
 
-// describeFiles fills export from the data files of its pass, updates and catch-up alone. It then counts as unfinished, and each file claims only
+// describeFiles fills export from the files of its pass, updates, catch-up and holds alone. It then counts as unfinished, and each file claims only
 // the interval from its first to its last record. JSON Lines files lose their checksum that way.
 func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	listing, err := export.Store.List(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var keyErr error
-	hasOpenedFile := false
 	// A JSON Lines update replaces the pass.
-	hasPass := slices.ContainsFunc(slices.Collect(maps.Keys(listing)), func(name string) bool {
-		return dataFileName.MatchString(name) && (findUpdateNumber(name) == 0 || !isLineFile(name))
-	})
+	passNumber, hasPass := 0, false
+	for name := range listing {
+		if dataFileName.MatchString(name) {
+			passNumber, hasPass = max(passNumber, findUpdateNumber(name)), hasPass || findUpdateNumber(name) == 0 || !isLineFile(name)
+		}
+	}
+	if hasPass {
+		passNumber = 0
+	}
+	export.reportAbsentFiles(listing)
+	err = export.addDecodedFiles(ctx, listing, passNumber)
+	// A file replaces its fragments, whatever their names.
+	slices.SortStableFunc(export.Files, func(a, b File) int { return cmp.Compare(a.RecordCount, b.RecordCount) })
+	export.Files, export.hasSalvagedCatchUp = selectLatest(export.Files), true
+	return export, err
+}
+
+// addDecodedFiles adds each file of listing that decodes. The data files of the update with passNumber, or with 0 those of
+// the pass, become e.Files.
+func (e *Export) addDecodedFiles(ctx context.Context, listing map[string]int64, passNumber int) error {
+	var keyErr error
+	var laterFiles []File
+	hasOpenedFile := e.ClusterID != ""
 	for _, name := range slices.Sorted(maps.Keys(listing)) {
-		files, cursor := &export.CatchUpFiles, export.newCatchUpCursor(name, nil, position.All())
-		if dataFileName.MatchString(name) && (findUpdateNumber(name) == 0 || !hasPass) {
-			export.Format = Format(path.Ext(name)[1:])
-			files, cursor = &export.Files, export.newFileCursor(position.All())
-		} else if !dataFileName.MatchString(trimCatchUpPrefix(name)) {
+		var file File
+		var err error
+		files := &laterFiles
+		switch {
+		case holdFileName.MatchString(name):
+			files = &e.HoldFiles
+			file, err = e.describeHoldFile(ctx, name)
+		case dataFileName.MatchString(name) && findUpdateNumber(name) == passNumber:
+			e.Format, files = Format(path.Ext(name)[1:]), &e.Files
+			file, err = e.describeFile(ctx, name, e.newFileCursor(position.All()))
+		case dataFileName.MatchString(trimCatchUpPrefix(name)):
+			file, err = e.describeFile(ctx, name, e.newCatchUpCursor(name, nil, position.All()))
+		default:
 			continue
 		}
-		file, err := export.describeFile(ctx, name, cursor)
 		switch {
-		case encryption.IsKeyMismatch(err):
-			keyErr = err
-		case errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || encryption.IsDamage(err):
-		case err != nil:
-			return nil, err
-		default:
+		case err == nil:
 			hasOpenedFile = true
 			if file.RecordCount > 0 {
 				*files = append(*files, file)
 			}
+			continue
+		case encryption.IsKeyMismatch(err):
+			keyErr = err
+		case !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) && !encryption.IsDamage(err):
+			return err
+		}
+		if files != &e.Files {
+			e.damageNotices = append(e.damageNotices, fmt.Sprintf("warning: the content of %s/%s is not restored: %v", e.Store, name, err))
 		}
 	}
 	// Beside a file that the identity opens, a mismatch is a damaged header.
-	if keyErr != nil && !hasOpenedFile {
-		return nil, keyErr
+	if !hasOpenedFile && keyErr != nil {
+		return keyErr
 	}
-	export.Files, export.CatchUpFiles, export.hasSalvagedCatchUp = selectLatest(export.Files), selectLatest(export.CatchUpFiles), true
-	return export, nil
+	e.addSalvagedFiles(laterFiles...)
+	return nil
 }
 
 // describeFile derives the manifest entry of a data file from its content. cursor supplies the decoder and the checks.
@@ -222,8 +259,18 @@ func (e *Export) ListParts(interval position.Interval) []position.Interval {
 			if e.unlisted != nil {
 				parts = append(parts, e.unlisted.ListParts(gap)...)
 			} else {
-				parts = append(parts, e.listPartsOf(e.CatchUpFiles, gap)...)
+				parts = append(parts, e.listCatchUpParts(gap)...)
 			}
+		}
+	}
+	return parts
+}
+
+// listCatchUpParts returns disjoint parts, although the files overlap.
+func (e *Export) listCatchUpParts(interval position.Interval) (parts []position.Interval) {
+	for _, files := range e.findCatchUpLayers(interval) {
+		for _, rest := range position.NewSet(parts...).Complement(interval).Intervals() {
+			parts = append(parts, e.listPartsOf(files, rest)...)
 		}
 	}
 	return parts

@@ -174,7 +174,7 @@ func (s *Session) checkUnfinished(ctx context.Context, ownName string) error {
 }
 
 // addFiles publishes committed files, and removes those that they replace. Where a deleted file would keep
-// its space, a fragment stays staged: only a later session publishes it.
+// its space, a fragment stays staged: only a later session or publishFragments publishes it.
 func (s *Session) addFiles(ctx context.Context, files []StagedFile) error {
 	var publishable []StagedFile
 	for _, file := range files {
@@ -206,6 +206,19 @@ func (s *Session) addFiles(ctx context.Context, files []StagedFile) error {
 		_, _ = s.store.DiscardStagedByName(ctx, stagedNames) // As in deleteUncommittedFiles.
 	}
 	return deleteNames(ctx, s.store, publishedNames)
+}
+
+// publishFragments publishes the committed fragments that no whole file has replaced, as after the loss of a cut.
+func (s *Session) publishFragments(ctx context.Context) error {
+	var fragments []StagedFile
+	for name, stagingID := range s.unpublished {
+		fragments = append(fragments, StagedFile{File: File{Name: name}, StagingID: stagingID})
+	}
+	err := publishFiles(ctx, s.store, fragments)
+	if err == nil {
+		clear(s.unpublished)
+	}
+	return err
 }
 
 // truncateLog deletes the session's checkpoints before the snapshot that it has just written. Its first
@@ -263,7 +276,7 @@ func (s *Session) finishWith(ctx context.Context, manifest *Manifest) (*Manifest
 	if err != nil {
 		return nil, err
 	}
-	return manifest, manifest.writeWithCopy(ctx, s.store, listing)
+	return manifest, manifest.writeWithCopy(ctx, s.store, listing, nil)
 }
 
 // discardLeftovers removes what this and the earlier sessions have written and not committed.

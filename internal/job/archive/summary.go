@@ -59,7 +59,7 @@ func Summarize(ctx context.Context, store blob.Store, listing map[string]int64) 
 			return nil, err
 		}
 		maps.DeleteFunc(listing, func(name string, _ int64) bool { return !isOwnName(name) })
-		summary = summarizeListing(ctx, store, listing)
+		summary = summarizeListing(ctx, store, listing, attempt == maxLogReads-1)
 		if summary == nil || !errors.Is(summary.Problem, fs.ErrNotExist) {
 			return summary, nil
 		}
@@ -129,7 +129,7 @@ func isHeaderName(name string) bool { return isRootDocument(name) || isProgressF
 
 func isRootDocument(name string) bool { return name == ManifestName || name == ContinuousName }
 
-func summarizeListing(ctx context.Context, store blob.Store, listing map[string]int64) *Summary {
+func summarizeListing(ctx context.Context, store blob.Store, listing map[string]int64, isLastAttempt bool) *Summary {
 	names := slices.Sorted(maps.Keys(listing))
 	if len(names) == 0 || (len(names) == 1 && isRootDocument(names[0]) && isForeignDocument(ctx, store, names[0])) {
 		return nil
@@ -151,7 +151,7 @@ func summarizeListing(ctx context.Context, store blob.Store, listing map[string]
 	case slices.Contains(names, ManifestName):
 		s.Problem = s.readFinished(ctx, store, listing)
 	case slices.ContainsFunc(names, isHeaderName):
-		s.Problem = s.readUnfinished(ctx, store, listing)
+		s.Problem = s.readUnfinished(ctx, store, listing, isLastAttempt)
 	case s.IsMarked:
 		s.IsRemnant, s.Problem = true, errors.New("a prune has deleted a part of it")
 		return s
@@ -212,9 +212,10 @@ func (s *Summary) readContinuous(ctx context.Context, store blob.Store) error {
 	return backup.CheckRounds(ctx)
 }
 
-func (s *Summary) readUnfinished(ctx context.Context, store blob.Store, listing map[string]int64) error {
+// readUnfinished does without the deleted checkpoints if isLastAttempt. Of many running segments, one always deletes some meanwhile.
+func (s *Summary) readUnfinished(ctx context.Context, store blob.Store, listing map[string]int64, isLastAttempt bool) error {
 	log, err := readCheckpoints(ctx, store, listing, 0)
-	if err != nil {
+	if err != nil && (!isLastAttempt || log == nil || log.header == nil) {
 		return err
 	}
 	if log.header == nil || log.header.ClusterID == "" || log.header.StartTime.IsZero() {

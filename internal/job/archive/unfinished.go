@@ -6,10 +6,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -53,14 +53,14 @@ type Unfinished struct {
 	heartbeat *heartbeat
 	whole     *Session
 	// mutex guards whole once its pass is finished.
-	mutex sync.Mutex
+	mutex chanlock.Lock
 	// knownUpdateNumber is that of the last plan with parts that ReadStatus has read.
 	knownUpdateNumber atomic.Int64
 }
 
 // Join opens the export in store, or starts one. The caller must Close the result.
 func Join(ctx context.Context, store blob.Store, options JoinOptions) (u *Unfinished, err error) {
-	u = &Unfinished{store: store, segment: options.Segment, maxStartTimeDifference: options.MaxStartTimeDifference}
+	u = &Unfinished{store: store, mutex: chanlock.New(), segment: options.Segment, maxStartTimeDifference: options.MaxStartTimeDifference}
 	if options.Segment.IsWhole() {
 		u.whole = newSession(store, options.Header)
 		u.whole.plan = options.Plan
@@ -172,6 +172,9 @@ func readOrCreateCheckpoint(ctx context.Context, store blob.Store, sequence int,
 // StartPass takes over the pass of the process's segment, or returns ErrPartFinished. FinishPart or an error ends the session.
 func (u *Unfinished) StartPass(ctx context.Context) (*Session, error) {
 	if u.whole != nil {
+		if isReplaced, err := u.isPassReplaced(ctx); isReplaced || err != nil {
+			return nil, cmp.Or(err, ErrPartFinished)
+		}
 		return u.whole, nil
 	}
 	session, err := u.startPart(ctx, partID{segmentIndex: u.segment.Index}, u.header)
@@ -183,6 +186,9 @@ func (u *Unfinished) StartPass(ctx context.Context) (*Session, error) {
 
 // FinishPart ends a session of StartPass or StartUpdate, even if its files do not cover its segment.
 func (u *Unfinished) FinishPart(ctx context.Context, session *Session) (*Manifest, error) {
+	if err := session.publishFragments(ctx); err != nil {
+		return nil, err
+	}
 	manifest := session.BuildManifest()
 	if session == u.whole {
 		return manifest, nil
@@ -195,7 +201,7 @@ func (u *Unfinished) FinishPart(ctx context.Context, session *Session) (*Manifes
 		return nil, err
 	}
 	manifest.FormatVersion = updateVersion // Earlier releases would follow the pass with a catch-up.
-	if err := manifest.write(ctx, session.store, listing, manifest.encode()); err != nil || u.heartbeat == nil {
+	if err := manifest.write(ctx, session.store, listing, manifest.encode(), nil); err != nil || u.heartbeat == nil {
 		return manifest, err
 	}
 	return manifest, u.heartbeat.deleteOthers(ctx)

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -17,8 +19,8 @@ type Result struct {
 	HasGaps bool
 	// IsFinal is set if a process has ruled out an update, and may be writing Manifest.
 	IsFinal bool
-	// CatchUpWatermarks are those of the catch-ups of an earlier release, whose files the manifest supersedes.
-	CatchUpWatermarks []*watermark.Set
+	// SupersededWatermarks are those of the parts that Manifest does not continue, and whose files its writer deletes.
+	SupersededWatermarks []*watermark.Set
 
 	updateNumber int
 	passID       string
@@ -40,10 +42,16 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 	}
 	listing, err := u.store.List(ctx)
 	if err == nil {
-		result.CatchUpWatermarks, err = u.readCatchUpWatermarks(ctx, listing)
+		result.SupersededWatermarks, err = u.readCatchUpWatermarks(ctx, listing)
+	}
+	if err == nil {
+		err = u.addVoidedWatermarks(ctx, result)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if manifest.Format == FormatJSONLines && (len(updates) > 0 || result.IsFinal) { // See isPassReplaced.
+		manifest.Files = slices.DeleteFunc(slices.Clone(manifest.Files), func(file File) bool { return !file.isIn(listing) })
 	}
 	lastFiles := manifest.Files
 	if len(updates) > 0 {
@@ -66,14 +74,14 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 	return result, u.checkPassFiles(manifest.Files, listing)
 }
 
-// readUpdates returns the last update up to number, after those on which it builds. It returns none if that one follows
-// other passes than those of result. It sets result.IsFinal.
+// readUpdates returns the last update up to number, after those on which it builds. It returns none if that one is native, and
+// follows other passes than those of result. It sets result.IsFinal.
 func (u *Unfinished) readUpdates(ctx context.Context, result *Result, number int) (updates []joinedUpdate, err error) {
 	if number == 0 {
 		return nil, nil
 	}
 	plan, err := u.readUpdatePlan(ctx, number)
-	if err != nil || plan.PassID != result.passID {
+	if err != nil || !u.isOwnPlan(plan) || (plan.PassID != result.passID && plan.Format == FormatNative) {
 		return nil, err
 	}
 	previousNumber := slices.Max(append(plan.BaseNumbers, 0))
@@ -91,6 +99,28 @@ func (u *Unfinished) readUpdates(ctx context.Context, result *Result, number int
 	}
 	joined.Cut = plan.Cut
 	return append(updates, joinedUpdate{joined, number}), nil
+}
+
+// addVoidedWatermarks adds the watermarks of each update that preceded a change of the passes, and those of the passes. Either
+// can have seen writes that the other has not.
+func (u *Unfinished) addVoidedWatermarks(ctx context.Context, result *Result) error {
+	var voided []*watermark.Set
+	for number := 1; number <= result.updateNumber; number++ {
+		plan, err := u.readUpdatePlan(ctx, number)
+		if err == nil && !plan.IsFinal && u.isOwnPlan(plan) && plan.PassID != result.passID {
+			var update *Manifest
+			if update, err = u.joinParts(ctx, number); err == nil {
+				voided = append(voided, update.Watermarks)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if len(voided) > 0 {
+		result.SupersededWatermarks = append(append(result.SupersededWatermarks, voided...), result.Manifest.Watermarks)
+	}
+	return nil
 }
 
 // joinedUpdate is the sum of the parts of the update with number.
@@ -162,7 +192,7 @@ func (u *Unfinished) WriteManifest(ctx context.Context, manifest *Manifest) erro
 	if !manifest.IsConsistent {
 		manifest.Cut = nil
 	}
-	err = manifest.writeWithCopy(ctx, u.store, listing)
+	err = manifest.writeWithCopy(ctx, u.store, listing, u.whole)
 	if err == nil && u.whole != nil {
 		u.whole.hasEnded = true
 	}

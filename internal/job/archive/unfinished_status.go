@@ -26,7 +26,7 @@ type SegmentStatus struct {
 	Heartbeat string
 }
 
-// ReadStatus makes two listings, whatever the size of the export, and reads the plan of an update once. It requires that the process has finished its pass once.
+// ReadStatus makes two listings, whatever the size of the export, and reads the plan of an update once. Its Segments require that the process has finished its pass once.
 func (u *Unfinished) ReadStatus(ctx context.Context) (*Status, error) {
 	listing, err := u.store.ListPrefix(ctx, segmentManifestPrefix)
 	if err != nil {

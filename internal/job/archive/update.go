@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"regexp"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (h *Header) GetNamedCutID() string {
 // updatePlan has the cut of an update in its Header, with the watermarks of the whole order.
 type updatePlan struct {
 	Header
-	// PassID changes if a pass is repeated, which voids the update.
+	// PassID changes if a pass is repeated, which voids a native update.
 	PassID string `json:"pass_id"`
 	// BaseNumbers holds the updates whose files precede those of this one, in order.
 	BaseNumbers []int `json:"base_updates,omitempty"`
@@ -68,6 +69,28 @@ func computePassID(passes *Manifest) string {
 		fmt.Fprint(digest, file.Name, file.Checksum)
 	}
 	return fmt.Sprintf("%016x", digest.Sum64())
+}
+
+// isOwnPlan is false for a plan that a discarded export has left.
+func (u *Unfinished) isOwnPlan(plan *updatePlan) bool {
+	return plan.StartTime.Equal(u.header.StartTime)
+}
+
+// isPassReplaced reports whether an export of JSON Lines has a plan or a manifest. Its passes then never continue, and their
+// absent files count as gaps: the writer of the manifest deletes those first, and every process must still find its result.
+func (u *Unfinished) isPassReplaced(ctx context.Context) (bool, error) {
+	if u.header.Format != FormatJSONLines {
+		return false, nil
+	}
+	status, err := u.ReadStatus(ctx)
+	if err != nil || status.IsFinished || status.UpdateNumber == 0 {
+		return err == nil && status.IsFinished, err
+	}
+	plan, err := u.readUpdatePlan(ctx, status.UpdateNumber)
+	if errors.Is(err, fs.ErrNotExist) {
+		return hasFile(ctx, u.store, ManifestName)
+	}
+	return err == nil && u.isOwnPlan(plan), err
 }
 
 // PlanUpdate starts the update that follows result, unless another process has done so. cut may be nil.

@@ -185,7 +185,7 @@ func (e *exporter) coordinate(ctx context.Context, updateNumber int) error {
 		return err
 	}
 	manifest := result.Manifest
-	for _, saved := range append(result.CatchUpWatermarks, manifest.Watermarks) {
+	for _, saved := range append(result.SupersededWatermarks, manifest.Watermarks) {
 		options := continuity.Options{Interval: position.OfPrefix(e.options.Prefix), Saved: saved, Advice: exportRollbackAdvice}
 		if err := continuity.CheckOnce(ctx, e.cluster, options); err != nil {
 			return err

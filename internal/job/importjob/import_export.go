@@ -21,7 +21,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err := options.startProcess(ctx, cluster); err != nil {
 		return result, err
 	}
-	if export.ClusterID == "" && len(export.Files)+len(export.CatchUpFiles) == 0 && options.AllowPartial {
+	if export.ClusterID == "" && len(export.Files)+len(export.CatchUpFiles)+len(export.HoldFiles) == 0 && options.AllowPartial {
 		return result, job.NewInputError("%s holds no part of an export; `telwick salvage` reads the directory of a node", export.Store)
 	}
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {

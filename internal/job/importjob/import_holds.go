@@ -14,10 +14,14 @@ const holdBatchCount = 1 << 18
 
 // selectHoldFiles leaves r.export with the hold files that the run applies, and checks them. An import of selected keys applies none.
 func (r *restorer) selectHoldFiles(ctx context.Context) error {
-	selected := *r.export
+	selected, appliesHolds := *r.export, len(r.options.Key)+len(r.options.Prefix) == 0
 	selected.HoldFiles = nil
+	unknown := archive.FindMissingIn(r.export.HoldFiles, r.options.Segment.Interval())
+	if appliesHolds && !r.export.IsFinished() && !r.export.IsContinuous() && !unknown.IsEmpty() {
+		job.PrintNotice(r.options.Progress, "warning: %s may lack the legal holds of %.3g%% of the order: check them with `telwick hold list`", r.export.Store, 100*unknown.Fraction())
+	}
 	for _, file := range r.export.ListHoldFiles() {
-		if len(r.options.Key)+len(r.options.Prefix) > 0 || !file.Interval.Overlaps(r.options.Segment.Interval()) {
+		if !appliesHolds || !file.Interval.Overlaps(r.options.Segment.Interval()) {
 			continue
 		}
 		switch err := r.export.CheckFile(ctx, file); {
