@@ -79,7 +79,7 @@ func TestVoidedUpdateIsKeptIfTheClusterHasLostItsWrites(t *testing.T) {
 			return request.Name == "segment-update-02.json"
 		}})
 		<-p.hasStopped
-		files := w.takeSnapshot(subject)
+		files := w.takeSnapshot()
 		p.kill()
 		require.Error(w, p.waitForEnd())
 		names := files.listNames()
@@ -91,7 +91,7 @@ func TestVoidedUpdateIsKeptIfTheClusterHasLostItsWrites(t *testing.T) {
 		require.ErrorAs(w, w.runExport(kind, nil)[0], new(*continuity.RollbackError))
 		updateNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "data-1") })
 		require.NotEmpty(w, updateNames)
-		require.Subset(w, w.takeSnapshot(subject).listNames(), updateNames)
+		require.Subset(w, w.takeSnapshot().listNames(), updateNames)
 	})
 }
 

@@ -100,7 +100,7 @@ func (w *world) recordKills(kind exportKind) (kills []snapshot) {
 	addSnapshot := func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		files := w.takeSnapshot(subject)
+		files := w.takeSnapshot()
 		maps.DeleteFunc(files, func(name string, _ []byte) bool {
 			return strings.HasPrefix(name, ".") && !strings.HasPrefix(name, ".data-")
 		})
@@ -124,7 +124,7 @@ func (w *world) recordKills(kind exportKind) (kills []snapshot) {
 // finishAndCheckExport repeats the command unless the manifest exists.
 func (w *world) finishAndCheckExport(description string, kind exportKind) {
 	var errs []error
-	if w.takeSnapshot(subject)[archive.ManifestName] == nil {
+	if w.takeSnapshot()[archive.ManifestName] == nil {
 		errs = w.runExport(kind, nil)
 	}
 	stored, err := w.verify()
@@ -174,7 +174,7 @@ func (w *world) checkPause(kind exportKind, pauseNumber int, successorPause paus
 		hasSucceeded = p.waitForEnd() == nil || hasSucceeded
 	}
 	if hasSucceeded {
-		assert.Contains(w, w.takeSnapshot(subject), archive.ManifestName, description)
+		assert.Contains(w, w.takeSnapshot(), archive.ManifestName, description)
 	}
 	w.finishAndCheckExport(description, kind)
 	return request

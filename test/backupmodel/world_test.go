@@ -207,12 +207,12 @@ func (w *world) writeExport(name string) {
 // snapshot has the content of each file of a directory, including the staged ones.
 type snapshot map[string][]byte
 
-// takeSnapshot skips a file that vanishes meanwhile.
-func (w *world) takeSnapshot(name string) snapshot {
+// takeSnapshot returns the subject. It skips a file that vanishes meanwhile.
+func (w *world) takeSnapshot() snapshot {
 	files := snapshot{}
-	entries, _ := os.ReadDir(w.getPath(name)) // The directory may not exist yet.
+	entries, _ := os.ReadDir(w.getPath(subject)) // The directory may not exist yet.
 	for _, entry := range entries {
-		if content, err := os.ReadFile(filepath.Join(w.getPath(name), entry.Name())); err == nil {
+		if content, err := os.ReadFile(filepath.Join(w.getPath(subject), entry.Name())); err == nil {
 			files[entry.Name()] = content
 		}
 	}

@@ -21,7 +21,8 @@ const (
 
 // IsContinuousFileName reports whether a continuous backup can have a file called name.
 func IsContinuousFileName(name string) bool {
-	return name == ContinuousName || roundName.MatchString(name) || roundDataName.MatchString(name) || indexName.MatchString(name)
+	return name == ContinuousName || roundName.MatchString(name) || roundDataName.MatchString(name) || indexName.MatchString(name) ||
+		lastRoundName.MatchString(name)
 }
 
 // Continuous is a continuous backup: for each segment, a growing log of the changes since a base.
@@ -68,79 +69,6 @@ func mapLogs[Result any](ctx context.Context, c *Continuous, read func(context.C
 func (c *Continuous) newUnfinishedError(index int) error {
 	return fmt.Errorf("%w: segment %s of the continuous backup %s has no whole round of a common cut yet, so only its base can be restored",
 		ErrUnfinished, c.getLog(index).segment, c.Store)
-}
-
-// CheckRounds returns ErrCorrupt if a segment has a missing, damaged or foreign round, or lacks bytes of its change files.
-// It reads only the last round and those that no index repeats, and their outlines suffice.
-func (c *Continuous) CheckRounds(ctx context.Context) error {
-	_, err := mapLogs(ctx, c, func(ctx context.Context, log *roundLog) (struct{}, error) { return struct{}{}, log.checkListing(ctx) })
-	return err
-}
-
-func (l *roundLog) checkListing(ctx context.Context) error {
-	lastSequence, err := l.findLastSequence(ctx)
-	if err != nil || lastSequence < 0 {
-		return err
-	}
-	last, err := l.readDocument(ctx, l.formatRoundName(lastSequence))
-	if err != nil {
-		return err
-	}
-	listing, err := l.store.ListPrefix(ctx, l.formatRoundPrefix())
-	if err != nil {
-		return err
-	}
-	indexes, err := l.store.ListPrefix(ctx, l.formatIndexPrefix())
-	if err != nil {
-		return err
-	}
-	if err := l.checkNames(listing, lastSequence, last.Size); err != nil {
-		return err
-	}
-	for sequence := range lastSequence + 1 {
-		if _, isIndexed := indexes[l.formatIndexName(sequence/groupSize)]; isIndexed && sequence < lastSequence {
-			continue
-		}
-		r, err := l.readRound(ctx, sequence)
-		if err == nil && sequence == lastSequence {
-			err = l.checkHoldFile(ctx, r)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkHoldFile returns ErrCorrupt if the hold file of r is missing or has another size.
-func (l *roundLog) checkHoldFile(ctx context.Context, r round) error {
-	if r.HoldFile == nil {
-		return nil
-	}
-	listing, err := l.store.ListPrefix(ctx, r.HoldFile.Name)
-	if err == nil && !r.HoldFile.isIn(listing) {
-		return newCorruptionError(l.store.String()+"/"+r.HoldFile.Name, "the file is missing or truncated")
-	}
-	return err
-}
-
-// checkNames returns ErrCorrupt unless listing has every round up to lastSequence, and expectedSize bytes of their change files.
-func (l *roundLog) checkNames(listing map[string]int64, lastSequence int, expectedSize int64) error {
-	for sequence := range lastSequence + 1 {
-		if _, isPresent := listing[l.formatRoundName(sequence)]; !isPresent {
-			return newCorruptionError(l.store.String()+"/"+l.formatRoundName(sequence), "the file is missing")
-		}
-	}
-	var totalSize int64
-	for name, size := range listing {
-		if sequence, isData := parseNumber(roundDataName, name); isData && sequence <= lastSequence {
-			totalSize += size
-		}
-	}
-	if totalSize < expectedSize {
-		return newCorruptionError(l.store.String(), "the change files of segment %s have %d bytes, expected %d", l.segment, totalSize, expectedSize)
-	}
-	return nil
 }
 
 func findEarlier(a, b time.Time) time.Time {

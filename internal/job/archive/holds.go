@@ -30,6 +30,7 @@ const (
 	holdsVersion = 5
 	// holdWindowSize also bounds the memory of a reader.
 	holdWindowSize = 1 << 20
+	holdFilePrefix = "holds-"
 )
 
 var holdFileName = regexp.MustCompile(`^holds-[0-9A-Z]+\.ndjson\.zst$`)
@@ -47,7 +48,7 @@ func WriteHolds(ctx context.Context, store blob.Store, interval position.Interva
 	var line []byte
 	for h, err := range holds {
 		if err == nil && output == nil {
-			file.Name = "holds-" + rand.Text() + ".ndjson.zst"
+			file.Name = holdFilePrefix + rand.Text() + ".ndjson.zst"
 			if output, err = store.Create(file.Name); err == nil {
 				compressor, err = zstd.NewWriter(io.MultiWriter(output, checksum, (*sizeCounter)(&file.Size)), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(holdWindowSize))
 			}

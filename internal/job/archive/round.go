@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +29,8 @@ var (
 	roundName     = regexp.MustCompile(`^round-\d{4}-(\d{10})\.json$`)
 	roundDataName = regexp.MustCompile(`^round-\d{4}-(\d{10})-[0-9A-Z]+\.native$`)
 	indexName     = regexp.MustCompile(`^rounds-\d{4}-(\d{8})\.json$`)
+	// lastRoundName is an empty file that a writer replaces after each round, so that the loss of the newest rounds is noticed.
+	lastRoundName = regexp.MustCompile(`^rounds-\d{4}-last-\d+-(\d{10})$`)
 )
 
 // round is one commit of a segment of a continuous backup. The rounds up to it, applied to the base, are a state.
@@ -72,6 +76,8 @@ type roundHolds struct {
 	HoldFile *File `json:"hold_file,omitempty"`
 	// HoldSummary lets the next round tell whether they have changed.
 	HoldSummary hold.Summary `json:"hold_summary,omitzero"`
+	// HasEarlierHoldFiles reports that an earlier round has another hold file.
+	HasEarlierHoldFiles bool `json:"has_earlier_hold_files,omitempty"`
 }
 
 // isCut reports whether the state equals the cut CutID in the round's segment.
@@ -91,6 +97,9 @@ type roundsDocument struct {
 	cutHistory
 	RecordCount int64 `json:"record_count"`
 	Size        int64 `json:"size"`
+	// HoldFiles has the names and sizes of those of all its rounds, for a reader without a key.
+	HoldFiles           []File `json:"hold_files,omitempty"`
+	HasEarlierHoldFiles bool   `json:"has_earlier_hold_files,omitempty"`
 	// Content is a Zstandard frame, with its checksum, of a JSON array of rounds.
 	Content []byte `json:"content"`
 }
@@ -109,10 +118,10 @@ var (
 
 func encodeRounds(rounds []round) []byte {
 	content, _ := json.Marshal(rounds) // No field can fail.
-	document := roundsDocument{FormatVersion: formatVersion, Content: getRoundsEncoder().EncodeAll(content, nil)}
+	document := roundsDocument{FormatVersion: formatVersion, HoldFiles: collectHoldFiles(rounds), Content: getRoundsEncoder().EncodeAll(content, nil)}
 	for _, r := range rounds {
 		document.SyncTime, document.EndTime, document.RecordCount, document.Size = r.SyncTime, r.EndTime, r.RecordCount, r.Size
-		document.cutHistory = r.cutHistory
+		document.cutHistory, document.HasEarlierHoldFiles = r.cutHistory, r.HasEarlierHoldFiles
 		if r.HoldFile != nil {
 			document.FormatVersion = holdsVersion
 		}
@@ -157,6 +166,15 @@ func (l *roundLog) formatIndexName(group int) string {
 	return fmt.Sprintf("%s%08d.json", l.formatIndexPrefix(), group)
 }
 
+// formatLastRoundPrefix has the time of the backup, because a paused writer can outlast its deletion.
+func (l *roundLog) formatLastRoundPrefix() string {
+	return fmt.Sprintf("%slast-%d-", l.formatIndexPrefix(), uint64(l.backupTime.UnixNano()))
+}
+
+func (l *roundLog) formatLastRoundName(sequence int) string {
+	return fmt.Sprintf("%s%010d", l.formatLastRoundPrefix(), sequence)
+}
+
 // findLastSequence returns -1 if there is no round. It asks for the next round too, because a server that is shutting down can list no key.
 func (l *roundLog) findLastSequence(ctx context.Context) (int, error) {
 	sequence, err := l.findLastListedSequence(ctx)
@@ -175,30 +193,35 @@ func (l *roundLog) findLastSequence(ctx context.Context) (int, error) {
 	return sequence, err
 }
 
-// findLastListedSequence lists only the indexes and the rounds after them.
+// findLastListedSequence returns the last round that any file shows to have been committed, even if it is lost. It lists only
+// the indexes and the rounds after them.
 func (l *roundLog) findLastListedSequence(ctx context.Context) (int, error) {
-	lastGroup, err := l.findHighestNumber(ctx, l.formatIndexPrefix(), indexName)
-	for last := (lastGroup+1)*groupSize - 1; err == nil; {
-		var highest int
+	indexes, err := l.store.ListPrefix(ctx, l.formatIndexPrefix())
+	if err != nil {
+		return 0, err
+	}
+	last := (findHighestNumber(indexes, indexName)+1)*groupSize - 1
+	maps.DeleteFunc(indexes, func(name string, _ int64) bool { return !strings.HasPrefix(name, l.formatLastRoundPrefix()) })
+	for {
 		stem := l.formatStem(last + 1)
-		highest, err = l.findHighestNumber(ctx, stem[:len(stem)-2], roundName)
-		if highest < last+groupSize {
-			return max(last, highest), err
+		listing, err := l.store.ListPrefix(ctx, stem[:len(stem)-2])
+		highest := max(findHighestNumber(listing, roundName), findHighestNumber(listing, roundDataName)-1)
+		if highest < last+groupSize || err != nil {
+			return max(last, highest, findHighestNumber(indexes, lastRoundName)), err
 		}
 		last = highest
 	}
-	return 0, err
 }
 
-func (l *roundLog) findHighestNumber(ctx context.Context, prefix string, pattern *regexp.Regexp) (int, error) {
-	listing, err := l.store.ListPrefix(ctx, prefix)
+// findHighestNumber returns -1 if no name matches.
+func findHighestNumber(listing map[string]int64, pattern *regexp.Regexp) int {
 	highest := -1
 	for name := range listing {
 		if number, isMatch := parseNumber(pattern, name); isMatch {
 			highest = max(highest, number)
 		}
 	}
-	return highest, err
+	return highest
 }
 
 // readDocument returns ErrCorrupt for a missing file.
@@ -236,13 +259,17 @@ func (l *roundLog) readFile(ctx context.Context, name string, first, count int) 
 	return rounds, err
 }
 
-// readOutline returns the times and the totals of a round.
+// readOutline returns the times, the totals and the hold file of a round. That has no name if release 0.4.0 wrote it.
 func (l *roundLog) readOutline(ctx context.Context, sequence int) (round, error) {
 	d, err := l.readDocument(ctx, l.formatRoundName(sequence))
 	if err != nil {
 		return round{}, err
 	}
-	return round{Sequence: sequence, SyncTime: d.SyncTime, EndTime: d.EndTime, cutHistory: d.cutHistory, RecordCount: d.RecordCount, Size: d.Size}, nil
+	r := round{Sequence: sequence, SyncTime: d.SyncTime, EndTime: d.EndTime, cutHistory: d.cutHistory, RecordCount: d.RecordCount, Size: d.Size}
+	if r.HasEarlierHoldFiles = d.HasEarlierHoldFiles; d.FormatVersion == holdsVersion {
+		r.HoldFile = &append(d.HoldFiles, File{})[0]
+	}
+	return r, nil
 }
 
 // readRound falls back on the index, whose rounds have no Marks.

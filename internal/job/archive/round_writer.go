@@ -142,13 +142,9 @@ func DescribeUnrestorable(err error) error {
 	return err
 }
 
-// CheckFiles returns ErrCorrupt if the segment lacks a committed round or bytes of its change files. It makes one listing, of nameCount names.
+// CheckFiles returns ErrCorrupt if the segment lacks a committed round, a hold file or bytes of its change files. It lists nameCount names.
 func (w *RoundWriter) CheckFiles(ctx context.Context) (nameCount int, err error) {
-	listing, err := w.log.store.ListPrefix(ctx, w.log.formatRoundPrefix())
-	if err != nil {
-		return 0, err
-	}
-	return len(listing), cmp.Or(w.log.checkNames(listing, w.last.Sequence, w.last.Size), w.log.checkHoldFile(ctx, w.last))
+	return w.log.checkFiles(ctx, w.last)
 }
 
 // claimNextRound commits a round that repeats the last state.
@@ -175,16 +171,22 @@ func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 	return checkCreationIsExclusive(ctx, w.log.store, w.log.formatRoundName(claim.Sequence), encodeRounds([]round{claim}))
 }
 
-// deleteUncommittedFiles removes what a killed writer has left of the round that w has claimed.
+// deleteUncommittedFiles removes what a killed writer has left of the round that w has claimed, and its record of the last round.
 func (w *RoundWriter) deleteUncommittedFiles(ctx context.Context) error {
 	stem := w.log.formatStem(w.last.Sequence)
 	// Such files only take space, so a store that cannot list them does not fail the backup.
 	_ = w.log.store.DiscardStaged(ctx, func(name string) bool { return strings.HasPrefix(name, stem) })
 	listing, err := w.log.store.ListPrefix(ctx, stem+"-")
+	if err == nil {
+		err = deleteFiles(ctx, w.log.store, listing, roundDataName.MatchString)
+	}
+	if err == nil {
+		listing, err = w.log.store.ListPrefix(ctx, w.log.formatLastRoundPrefix())
+	}
 	if err != nil {
 		return err
 	}
-	return deleteFiles(ctx, w.log.store, listing, roundDataName.MatchString)
+	return deleteFiles(ctx, w.log.store, listing, func(name string) bool { return name < w.log.formatLastRoundName(w.last.Sequence) })
 }
 
 // GetMarks returns the watermarks of the committed state.
@@ -201,7 +203,7 @@ func (w *RoundWriter) GetHoldSummary() hold.Summary { return w.holds.HoldSummary
 
 // SetHolds makes a result of WriteHolds the legal holds of the next commit, which must be whole.
 func (w *RoundWriter) SetHolds(file File, summary hold.Summary) {
-	w.holds = roundHolds{HoldSummary: summary}
+	w.holds = roundHolds{HoldSummary: summary, HasEarlierHoldFiles: w.last.HasEarlierHoldFiles || w.last.HoldFile != nil}
 	if file.Name != "" {
 		w.holds.HoldFile = &file
 	}
@@ -306,7 +308,16 @@ func (w *RoundWriter) commitRound(ctx context.Context, next round) error {
 	}
 	w.last, next.Marks = next, nil
 	w.group = append(w.group, next)
-	return w.deleteOrphanedRound(ctx, w.log.formatRoundName(next.Sequence))
+	if err := w.deleteOrphanedRound(ctx, w.log.formatRoundName(next.Sequence)); err != nil {
+		return err
+	}
+	if err := blob.WriteFile(ctx, w.log.store, w.log.formatLastRoundName(next.Sequence), nil); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if next.Run != next.PreviousRun { // See deleteUncommittedFiles.
+		return nil
+	}
+	return w.log.store.Delete(ctx, w.log.formatLastRoundName(next.Sequence-1))
 }
 
 // deleteOrphanedRound undoes the round called name, and returns a refusal, if that name was free because a prune

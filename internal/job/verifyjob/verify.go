@@ -34,6 +34,11 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 			problems = append(problems, fmt.Errorf("the manifest does not list the data file %s", name))
 		}
 	}
+	if err := export.CheckEarlierHoldFiles(ctx); errors.Is(err, archive.ErrCorrupt) {
+		problems = append(problems, err)
+	} else if err != nil {
+		return 0, nil, err
+	}
 	export = export.Focus(position.All())
 	if err := export.CheckChanges(ctx, position.All()); errors.Is(err, archive.ErrCorrupt) {
 		return 0, append(problems, err), nil
