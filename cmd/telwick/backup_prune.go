@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ func newBackupPruneCommand() *cobra.Command {
 		Long: `Delete the exports under ROOT that ended longer ago than --keep, and that no kept export needs.
 
 It keeps the newest restorable state of each cluster, running and broken exports, the targets of
-symbolic links, and files that are not its own. It sees no increment outside ROOT.
+symbolic links, the bases of exports outside ROOT, and files that are not its own.
 It can be killed at any point. The same command then completes its work.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -31,10 +32,15 @@ It can be killed at any point. The same command then completes its work.`,
 	keepFlag := command.Flags().Lookup("keep")
 	keepFlag.DefValue, keepFlag.Value = "", checkedValue{Value: keepFlag.Value, flag: keepFlag}
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "only print what would be deleted")
+	command.Flags().StringArrayVar(&options.IgnoredDependents, "ignore-dependent", nil,
+		"let the bases of the exports at or below `DIR_OR_URL`, outside ROOT, expire; may be repeated")
 	requireFlags(command, "keep")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if options.Options, err = getOptions(); err != nil {
 			return err
+		}
+		if slices.Contains(options.IgnoredDependents, "") { // It would name the working directory.
+			return withExitCode(exitInvalid, errors.New("--ignore-dependent is empty"))
 		}
 		action := "deleted"
 		if options.IsDryRun {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -15,8 +14,8 @@ import (
 // maxDependentCount bounds the back references of one export.
 const maxDependentCount = 10_000
 
-// dependentName matches a back reference: a file in a base that holds the relative location of an increment or a
-// continuous backup. The numbers have no gap, so a prune reads them without a listing, which can omit an export.
+// dependentName matches a back reference: a file in a base that holds the location of an increment or a
+// continuous backup, relative where possible. The numbers have no gap, so a prune reads them without a listing, which can omit an export.
 var dependentName = regexp.MustCompile(`^dependent-\d+$`)
 
 func formatDependentName(index int) string { return fmt.Sprintf("dependent-%d", index) }
@@ -40,10 +39,10 @@ func ReadDependents(ctx context.Context, base blob.Directory) (locations []strin
 	return locations, nil
 }
 
-// AddDependent stores a back reference to location in base, unless it has one or location is in another store.
+// AddDependent stores a back reference to location in base, unless it has one.
 func AddDependent(ctx context.Context, base blob.Directory, location string) error {
 	reference, err := blob.FindRelative(base.Location, location)
-	if err != nil || blob.IsURL(reference) || filepath.IsAbs(reference) {
+	if err != nil {
 		return err
 	}
 	if location, err = blob.Resolve(base.Location, reference); err != nil {

@@ -65,7 +65,7 @@ func createContinuous(ctx context.Context, store blob.Store, header Header) erro
 		return err
 	}
 	for name := range listing {
-		if IsReservedName(name) || name == markerName {
+		if IsReservedName(name) || anyMarkerName.MatchString(name) {
 			// A listing is not atomic, so it can have a round of another segment and lack the header.
 			if _, err := OpenContinuous(ctx, store); err == nil {
 				return nil

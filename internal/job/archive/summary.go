@@ -39,7 +39,7 @@ type Summary struct {
 	HasIntactPass bool
 	// HasUnknownBase reports that the export may be incremental, although Header is unreadable.
 	HasUnknownBase bool
-	// IsMarked reports that a prune has started to delete the export, and IsRemnant that only data files remain.
+	// IsMarked reports that a prune has started to delete the export, and IsRemnant that no file with its header remains.
 	IsMarked, IsRemnant bool
 	// NamesDigest changes whenever a writer commits.
 	NamesDigest uint64
@@ -121,11 +121,13 @@ func confirmListing(ctx context.Context, store blob.Store, listing map[string]in
 // isOwnName reports whether an export or a prune writes files called name.
 func isOwnName(name string) bool {
 	name = trimCatchUpPrefix(name)
-	return name == markerName || (IsReservedName(name) && !catchUpPrefix.MatchString(name))
+	return anyMarkerName.MatchString(name) || (IsReservedName(name) && !catchUpPrefix.MatchString(name))
 }
 
 // isHeaderName reports whether the file called name makes its directory a finished or a resumable export.
-func isHeaderName(name string) bool { return isRootDocument(name) || isProgressFile(name) }
+func isHeaderName(name string) bool {
+	return isRootDocument(name) || ((checkpointName.MatchString(name) || partManifestName.MatchString(name)) && findUpdateNumber(name) == 0)
+}
 
 func isRootDocument(name string) bool { return name == ManifestName || name == ContinuousName }
 
@@ -134,11 +136,11 @@ func summarizeListing(ctx context.Context, store blob.Store, listing map[string]
 	if len(names) == 0 || (len(names) == 1 && isRootDocument(names[0]) && isForeignDocument(ctx, store, names[0])) {
 		return nil
 	}
-	s := &Summary{IsMarked: slices.Contains(names, markerName)}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == markerName })
+	s := &Summary{IsMarked: slices.ContainsFunc(names, anyMarkerName.MatchString)}
+	names = slices.DeleteFunc(names, anyMarkerName.MatchString)
 	s.NamesDigest = xxh3.HashString(strings.Join(names, "/"))
-	for _, size := range listing {
-		s.Size += size
+	for _, name := range names {
+		s.Size += listing[name]
 	}
 	if slices.ContainsFunc(names, IsContinuousFileName) {
 		s.Recorded = &RecordedRange{}

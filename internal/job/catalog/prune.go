@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type PruneOptions struct {
 	// Keep is positive.
 	Keep     time.Duration
 	IsDryRun bool
+	// IgnoredDependents holds the locations, outside the root, at or below which no export keeps its base.
+	IgnoredDependents []string
 	// Report is called once for each export, after its deletion if keepReason is empty.
 	Report func(entry *Entry, keepReason string)
 }
@@ -44,7 +47,9 @@ type pruner struct {
 	namesDigests map[string]uint64
 	isRunning    map[string]bool
 	failures     map[string]error
-	catalog      *catalog
+	// markIDs holds the results of archive.ReadMarkID, by location.
+	markIDs map[string]string
+	catalog *catalog
 
 	// Tests replace these.
 	getStore       func(*Entry) blob.Store
@@ -61,7 +66,8 @@ func Prune(ctx context.Context, root string, options PruneOptions) error {
 
 func newPruner(root string, options PruneOptions) *pruner {
 	return &pruner{
-		PruneOptions: options, rootPath: root, isRunning: map[string]bool{}, failures: map[string]error{}, getTime: time.Now, getHostTime: time.Now,
+		PruneOptions: options, rootPath: root, isRunning: map[string]bool{}, failures: map[string]error{}, markIDs: map[string]string{},
+		getTime: time.Now, getHostTime: time.Now,
 		waitForWriters: func(ctx context.Context) error { return wakeup.Sleep(ctx, maxWriterSilence) },
 		getStore:       func(entry *Entry) blob.Store { return entry.directory.Store }, findKept: retention.findKept,
 	}
@@ -139,9 +145,33 @@ func (p *pruner) planDeletions(ctx context.Context) ([]*Entry, map[*Entry]string
 			p.isRunning[location] = true
 		}
 	}
-	reasons, err := p.findKept(retention{now: p.getTime(), keep: p.Keep, isRunning: p.isRunning, failures: p.failures}, c)
+	rules := retention{now: p.getTime(), keep: p.Keep, isRunning: p.isRunning, failures: p.failures, outsideDependents: p.findOutsideDependents(c)}
+	reasons, err := p.findKept(rules, c)
 	p.catalog = c
 	return c.entries, reasons, err
+}
+
+// findOutsideDependents returns, for each export that has one, a back reference that the search has not followed. A prune never
+// reads there: an absent export may only have been moved, or be on a file system that this host has not mounted.
+func (p *pruner) findOutsideDependents(c *catalog) map[*Entry]string {
+	isFound, dependents := map[string]bool{}, map[*Entry]string{}
+	for _, entry := range c.entries {
+		isFound[entry.directory.Location] = true
+	}
+	known := append(slices.Clone(p.IgnoredDependents), p.root.Location)
+	for _, entry := range c.entries {
+		for _, location := range entry.dependents {
+			if !isFound[location] && !slices.ContainsFunc(known, func(parent string) bool { return isAtOrBelow(location, parent) }) {
+				dependents[entry] = location
+			}
+		}
+	}
+	return dependents
+}
+
+func isAtOrBelow(location, parent string) bool {
+	path, err := blob.FindRelative(parent, location)
+	return err == nil && !blob.IsURL(path) && filepath.IsLocal(path)
 }
 
 // markExpired marks the exports without a reason, and plans again: an export that has started meanwhile keeps its
@@ -149,13 +179,14 @@ func (p *pruner) planDeletions(ctx context.Context) ([]*Entry, map[*Entry]string
 func (p *pruner) markExpired(ctx context.Context, entries []*Entry, reasons map[*Entry]string) ([]*Entry, map[*Entry]string, error) {
 	for range maxPlanCount {
 		unmarked := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool {
-			return reasons[entry] != "" || entry.IsMarked || p.failures[entry.directory.Location] != nil
+			_, isMarked := p.markIDs[entry.directory.Location]
+			return reasons[entry] != "" || isMarked || p.failures[entry.directory.Location] != nil
 		})
 		if len(unmarked) == 0 {
 			return entries, reasons, nil
 		}
 		for _, entry := range unmarked {
-			if err := archive.Mark(ctx, p.getStore(entry)); err != nil {
+			if err := p.markExport(ctx, entry); err != nil {
 				p.failures[entry.directory.Location] = err
 			}
 		}
@@ -165,6 +196,13 @@ func (p *pruner) markExpired(ctx context.Context, entries []*Entry, reasons map[
 		}
 	}
 	return nil, nil, fmt.Errorf("the exports under %s have changed during each of %d searches", p.root, maxPlanCount)
+}
+
+func (p *pruner) markExport(ctx context.Context, entry *Entry) (err error) {
+	if err = archive.Mark(ctx, p.getStore(entry)); err == nil {
+		p.markIDs[entry.directory.Location], err = archive.ReadMarkID(ctx, p.getStore(entry))
+	}
+	return err
 }
 
 // applyPlan deletes each export before its bases, so that an interruption leaves none without them. An export that
@@ -214,7 +252,7 @@ func (p *pruner) keepExport(ctx context.Context, entry *Entry, reason string) {
 }
 
 func (p *pruner) deleteExport(ctx context.Context, entry *Entry) error {
-	if err := archive.DeleteMarked(ctx, p.getStore(entry)); err != nil {
+	if err := archive.DeleteMarked(ctx, p.getStore(entry), p.markIDs[entry.directory.Location]); err != nil {
 		return err
 	}
 	return entry.directory.RemoveIfEmpty()

@@ -17,6 +17,8 @@ type retention struct {
 	isRunning map[string]bool
 	// failures holds, by location, why this run cannot delete an export.
 	failures map[string]error
+	// outsideDependents holds the location of an export outside the root that may need the entry.
+	outsideDependents map[*Entry]string
 }
 
 // findKept returns the reason for each export that stays.
@@ -39,6 +41,9 @@ func (r retention) findKept(c *catalog) (map[*Entry]string, error) {
 			reasons[entry], pending = describeFailure(err), append(pending, entry)
 		}
 		keepEntry(entry, r.explainKeeping(entry, c.entries))
+		if location := r.outsideDependents[entry]; location != "" {
+			keepEntry(entry, "a base of "+location+", which is outside ROOT; once that is not needed, pass it to --ignore-dependent")
+		}
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
 		entry := pending[0]
