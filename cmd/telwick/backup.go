@@ -55,7 +55,7 @@ type listedExport struct {
 	Base         *string    `json:"base"`
 	StartTime    *time.Time `json:"start_time"`
 	EndTime      *time.Time `json:"end_time"`
-	RecordCount  int64      `json:"record_count"`
+	RecordCount  *int64     `json:"record_count"`
 	Bytes        int64      `json:"bytes"`
 	ClusterID    *string    `json:"cluster_id"`
 	IsConsistent bool       `json:"is_consistent"`
@@ -67,8 +67,11 @@ type listedExport struct {
 func newListedExport(entry *catalog.Entry) listedExport {
 	listed := listedExport{
 		Path: entry.Path, Kind: entry.GetKind(), State: entry.GetState(), Base: omitZero(entry.BasePath), StartTime: omitZero(entry.GetFirstTime()),
-		EndTime: omitZero(entry.EndTime), RecordCount: entry.RecordCount, Bytes: entry.Size, ClusterID: omitZero(entry.ClusterID), HasPrefix: len(entry.Prefix) > 0,
+		EndTime: omitZero(entry.EndTime), Bytes: entry.Size, ClusterID: omitZero(entry.ClusterID), HasPrefix: len(entry.Prefix) > 0,
 		IsConsistent: entry.IsConsistent,
+	}
+	if !entry.LacksRecordCount {
+		listed.RecordCount = &entry.RecordCount
 	}
 	if entry.Recorded != nil {
 		listed.SyncTime = entry.Recorded.SyncTime
@@ -130,8 +133,12 @@ func printExportTable(command *cobra.Command, entries []*catalog.Entry) error {
 			kind += " (prefix)"
 		}
 		start, end := formatListedRange(entry)
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", entry.Path, kind, entry.GetState(), start, end,
-			entry.RecordCount, humanize.IBytes(uint64(entry.Size)), cmp.Or(entry.BasePath, "-")))
+		recordCount := fmt.Sprint(entry.RecordCount)
+		if entry.LacksRecordCount {
+			recordCount = "-"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s", entry.Path, kind, entry.GetState(), start, end,
+			recordCount, humanize.IBytes(uint64(entry.Size)), cmp.Or(entry.BasePath, "-")))
 		if entry.Problem != nil {
 			command.PrintErrf("%s is broken: %v\n", entry.Path, entry.Problem)
 		}

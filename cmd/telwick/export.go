@@ -135,13 +135,17 @@ func formatExportResult(result exportjob.ExportResult, part segment.Segment) str
 }
 
 func formatExportCounts(manifest *archive.Manifest, scope string) string {
+	count, isKnown := manifest.GetFinalRecordCount()
+	if !isKnown {
+		return fmt.Sprintf("%d records before an update to a later cut; counting the result needs the --identity of the export", manifest.RecordCount)
+	}
 	if len(manifest.UpdateFiles) > 0 {
-		scope += fmt.Sprintf(", and %d of the update to a later cut", archive.CountRecords(manifest.ListUpdateFiles()))
+		scope += ", after an update to a later cut"
 	}
 	if !manifest.IsIncremental() {
-		return fmt.Sprintf("%d records%s", manifest.RecordCount, scope)
+		return fmt.Sprintf("%d records%s", count, scope)
 	}
-	text := fmt.Sprintf("%d records that the base lacks%s", manifest.RecordCount, scope)
+	text := fmt.Sprintf("%d records that the base lacks%s", count, scope)
 	if manifest.DeletedKeyCount == nil {
 		return text + "; an earlier release, or a run without the --identity of the base, did not count the keys that are gone"
 	}

@@ -15,6 +15,7 @@ An increment creates `dependent-N` in its base. The numbers have no gap, so they
 A prune adds the references of the chains that it sees. A reference also names the base of an increment whose manifest is unreadable, which used to stop every prune.
 
 - Following references out of the root was rejected. An increment elsewhere would keep its base for ever, past the retention that erasure relies on, and a file in the backup would choose the endpoint to contact.
+  Such a reference now [keeps its base](../bugs/prune-deletes-the-base-of-an-outside-export.md) until a flag releases it, and is still not followed.
 - Failing an export whose base is read-only was rejected, because that worked before. It prints a notice.
 
 ## The clock

@@ -20,6 +20,7 @@ import (
 	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/test/recoverytest"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 // The loss of the cut cancels a download of the base, and so aborts a file whose fragments are committed but still staged.
@@ -114,5 +115,21 @@ func TestRunningExportIsNotListedAsBroken(t *testing.T) {
 		require.NoError(w, err)
 		require.NoError(w, summary.Problem)
 		require.Positive(w, summary.RecordCount)
+	})
+}
+
+func TestUpdatedExportHasNoRecordCountIfItsWriterCannotDecryptIt(t *testing.T) {
+	t.Parallel()
+	key := testcluster.GenerateKeyPair(t)
+	recipients := encryption.Recipients{key.Recipient}
+	jobKey, err := encryption.GenerateJobKey(recipients)
+	require.NoError(t, err)
+	runWorld(t, encryption.OutputKeys{Recipients: recipients, JobRecipients: jobKey.ListRecipients(), Identities: jobKey}, func(w *world) {
+		w.recordKills(exportKind{format: archive.FormatNative})
+		require.True(w, w.listSubject().LacksRecordCount)
+
+		w.keys.Identities[key.Recipient] = key.Identity
+		w.recordKills(exportKind{format: archive.FormatNative})
+		require.Positive(w, w.listSubject().RecordCount)
 	})
 }

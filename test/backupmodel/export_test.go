@@ -133,6 +133,27 @@ func (w *world) finishAndCheckExport(description string, kind exportKind) {
 	}
 }
 
+func TestCountsOfAnExportIncludeItsUpdates(t *testing.T) {
+	forEachExportKind(t, func(w *world, kind exportKind) {
+		base := state{}
+		if kind.isIncremental {
+			base = w.readCluster()
+		}
+		for range 5 {
+			w.recordKills(kind)
+			stored, err := w.verify()
+			require.NoError(w, err)
+			changed, deleted := maps.Clone(stored), maps.Clone(base)
+			maps.DeleteFunc(changed, func(key, value string) bool { return strings.HasPrefix(key, holdPrefix) || base[key] == value })
+			maps.DeleteFunc(deleted, func(key, _ string) bool { return strings.HasPrefix(key, holdPrefix) || stored[key] != "" })
+			assert.EqualValues(w, len(changed), w.listSubject().RecordCount)
+			if export, err := archive.Open(w.ctx, w.getPath(subject), timeout); assert.NoError(w, err) && kind.isIncremental {
+				assert.EqualValues(w, len(deleted), *export.DeletedKeyCount)
+			}
+		}
+	})
+}
+
 func TestExportResumesAfterAKillAtEachRequest(t *testing.T) {
 	forEachExportKind(t, func(w *world, kind exportKind) {
 		for _, files := range w.recordKills(kind) {

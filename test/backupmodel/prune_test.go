@@ -71,7 +71,7 @@ func TestPruneAgreesWithVerifyAfterEachKillAndEachDamage(t *testing.T) {
 						names, err := w.prune(true)
 						assert.NoError(w, err, description)
 						assert.Equal(w, verifyErr == nil, slices.Contains(names, "previous"), "%s: `verify` says %v", description, verifyErr)
-						if slices.ContainsFunc(files.listNames(), func(name string) bool { return strings.HasSuffix(name, ".json") }) {
+						if slices.ContainsFunc(files.listNames(), func(name string) bool { return strings.HasSuffix(name, ".json") }) { // The subject then keeps its base.
 							assert.Subset(w, []string{"previous"}, names, description)
 						}
 					}

@@ -35,6 +35,8 @@ func (m *Manifest) HasRecords(ctx context.Context, store blob.Store, base *Expor
 	isPassKept := len(m.UpdateFiles) == 0 || m.Files[0].EncryptedSize > 0
 	earlierCount := m.RecordCount + CountRecords(slices.Concat(m.EarlierUpdates...))
 	switch {
+	case m.UpdatedRecordCount != nil && (base == nil || *m.UpdatedRecordCount > 0):
+		return *m.UpdatedRecordCount > 0, nil
 	case CountRecords(m.UpdateFiles) > 0 || (earlierCount > 0 && isPassKept):
 		return true, nil
 	case earlierCount == 0 && base == nil:

@@ -88,7 +88,9 @@ type Manifest struct {
 	IsConsistent bool      `json:"is_consistent"`
 	EndTime      time.Time `json:"end_time"`
 	RecordCount  int64     `json:"record_count"`
-	// DeletedKeyCount is the sum over Files and the files of the updates, if each has one.
+	// UpdatedRecordCount is nil unless CountUpdatedRecords has set it. RecordCount omits the updates.
+	UpdatedRecordCount *int64 `json:"updated_record_count,omitempty"`
+	// DeletedKeyCount is otherwise the sum over Files and the files of the updates, if each has one.
 	DeletedKeyCount *int64 `json:"deleted_key_count,omitempty"`
 	// Files is in position order.
 	Files []File `json:"files"`

@@ -31,6 +31,8 @@ type Summary struct {
 	// Recorded is nil unless it is a continuous backup.
 	Recorded    *RecordedRange
 	RecordCount int64
+	// LacksRecordCount reports an export with an update whose writer has not counted the result.
+	LacksRecordCount bool
 	// Size is that of all of the export's files.
 	Size int64
 	// Problem is nil unless the export is broken.
@@ -181,8 +183,9 @@ func isForeignDocument(ctx context.Context, store blob.Store, name string) bool 
 }
 
 func (s *Summary) setManifest(export *Export) {
-	s.Header, s.ManifestSHA256, s.EndTime, s.RecordCount = export.Header, export.ManifestSHA256, export.EndTime, export.RecordCount
-	s.IsConsistent = export.IsConsistent
+	s.Header, s.ManifestSHA256, s.EndTime, s.IsConsistent = export.Header, export.ManifestSHA256, export.EndTime, export.IsConsistent
+	count, isKnown := export.GetFinalRecordCount()
+	s.RecordCount, s.LacksRecordCount = count, !isKnown
 }
 
 func (s *Summary) readFinished(ctx context.Context, store blob.Store, listing map[string]int64) error {

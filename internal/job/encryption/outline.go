@@ -12,7 +12,7 @@ var publicFields = []string{
 	"format_version", "format", "cluster_id", "start_time", "end_time", "time", "sync_time", "cut_id", "cut_time", "uncut_time", "segment_count",
 	"is_consistent", "merge", "base", "location", "manifest_sha256",
 	"files", "earlier_updates", "update_files", "catch_up_files", "hold_files", "has_earlier_hold_files",
-	"name", "size", "encrypted_size", "record_count", "deleted_key_count",
+	"name", "size", "encrypted_size", "record_count", "updated_record_count", "deleted_key_count",
 	"owner", "host", "process_id", "released", "snapshot",
 }
 

@@ -192,6 +192,9 @@ func (o *ExportOptions) prepareManifest(ctx context.Context, cluster *kvclient.C
 		return err
 	}
 	manifest.EndTime = clock.Now() // The parts have the times of their hosts.
+	if err := manifest.CountUpdatedRecords(ctx, store, o.Base); err != nil {
+		return fmt.Errorf("count the records after the update: %w", err)
+	}
 	if err := o.checkHasRecords(ctx, cluster, store, manifest); err != nil || o.Base == nil {
 		return err
 	}
