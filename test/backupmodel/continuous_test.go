@@ -118,6 +118,30 @@ func (w *world) recordContinuous(segmentCount int) snapshot {
 	return w.takeSnapshot()
 }
 
+// checkPartialImportOfRounds requires the final records of every intact change file, whichever earlier round d affects.
+func (w *world) checkPartialImportOfRounds(files snapshot, d damage, final state) {
+	rounds := slices.DeleteFunc(files.listNames(), func(name string) bool {
+		return !strings.HasPrefix(name, "round-0000-") || !strings.HasSuffix(name, ".json")
+	})
+	if !strings.HasPrefix(d.name, "round-0000-") || d.name >= rounds[len(rounds)-2] && strings.HasSuffix(d.name, ".json") {
+		return // The last rounds select the state.
+	}
+	imported := w.importSubject(true)
+	if !assert.NoError(w, imported.err, "%v: a partial import refuses the intact rounds", d) {
+		return
+	}
+	assert.Empty(w, imported.findUnreported(final), "%v: a partial import silently lacks records", d)
+	for _, name := range files.listNames() {
+		if stem := d.name[:len("round-0000-0000000000")]; strings.HasSuffix(name, ".native") && name > stem+"~" {
+			for key, value := range w.decodeFile(name, files[name]) {
+				if final[key] == value {
+					assert.Equal(w, value, imported.state[key], "%v: a partial import lacks %s of %s", d, key, name)
+				}
+			}
+		}
+	}
+}
+
 func TestReadersOfAContinuousBackupAgreeAfterEachDamage(t *testing.T) {
 	t.Parallel()
 	key := testcluster.GenerateKeyPair(t)
@@ -134,6 +158,7 @@ func TestReadersOfAContinuousBackupAgreeAfterEachDamage(t *testing.T) {
 					if verified != nil || d.name == "" {
 						assert.Equal(w, final, verified, "%v: the latest state is another", d)
 					}
+					w.checkPartialImportOfRounds(files, d, final)
 					if isOwn := segmentCount == 0 || strings.HasPrefix(d.name, "round-0000"); verified == nil && isOwn && !d.isHiddenFromListings() {
 						follower := w.startFollower(segment.Segment{Count: segmentCount}, nil)
 						time.Sleep(time.Second)

@@ -174,7 +174,7 @@ func (w *world) decodeFile(name string, content []byte) state {
 		for _, match := range casePattern.FindAllSubmatch(lines, -1) {
 			stored[holdPrefix+string(match[1])] = ""
 		}
-	case strings.HasPrefix(name, "data-"):
+	case strings.HasPrefix(name, "data-") || strings.HasSuffix(name, ".native"):
 		const directoryName = "../single-file"
 		w.restoreSnapshot(directoryName, snapshot{"data-00000001-000001" + filepath.Ext(name): content})
 		export, err := archive.OpenPartial(w.ctx, w.getPath(directoryName), timeout)

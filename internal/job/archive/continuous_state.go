@@ -29,6 +29,8 @@ type continuousState struct {
 	// requestedTime is zero in the latest state.
 	requestedTime time.Time
 	folds         *foldCache
+	// skipsDamage is set by OpenPartial.
+	skipsDamage bool
 }
 
 // openLatestState returns an export without a base and without Files. Its error wraps fs.ErrNotExist as that of OpenContinuous.
@@ -237,6 +239,7 @@ func (e *Export) withRounds(newestRounds, lastRounds []round, requestedTime time
 	other := *e
 	other.state = &continuousState{
 		Continuous: e.state.Continuous, logEnds: e.state.logEnds, newestRounds: newestRounds, lastRounds: lastRounds, requestedTime: requestedTime, folds: newFoldCache(),
+		skipsDamage: e.state.skipsDamage,
 	}
 	other.EndTime, other.ManifestSHA256, other.IsConsistent, other.Cut = findEndTime(lastRounds), "", isOneCut(lastRounds), nil
 	other.HoldFiles = nil

@@ -34,6 +34,8 @@ type foldCache struct {
 
 	mutex sync.Mutex
 	folds map[position.Interval]*fold
+	// skipped stays empty unless the state skips damage.
+	skipped []SkippedRound
 }
 
 func newFoldCache() *foldCache {
@@ -48,6 +50,8 @@ type fold struct {
 	lastSequence int
 	scope        position.Interval
 	mergeSlots   chan struct{}
+	// skipRound is nil unless the fold does without damaged rounds.
+	skipRound func(SkippedRound)
 	// decidingGroup has a put or a deletion of the only key of scope, or is 0. Earlier groups do not matter.
 	decidingGroup atomic.Int64
 
@@ -82,7 +86,7 @@ func (e *Export) foldChanges(ctx context.Context, interval position.Interval) (f
 	for index, last := range e.state.lastRounds {
 		log := e.state.getLog(index)
 		if log.segment.Interval().Overlaps(interval) && last.isWhole() {
-			f := e.state.folds.getFold(log, last.Sequence, scope.Intersect(log.segment.Interval()))
+			f := e.state.folds.getFold(log, last.Sequence, scope.Intersect(log.segment.Interval()), e.state.skipsDamage)
 			folds = append(folds, f)
 			workers.Go(func() error { return f.build(ctx) })
 		}
@@ -90,11 +94,14 @@ func (e *Export) foldChanges(ctx context.Context, interval position.Interval) (f
 	return folds, workers.Wait()
 }
 
-func (c *foldCache) getFold(log *roundLog, lastSequence int, scope position.Interval) *fold {
+func (c *foldCache) getFold(log *roundLog, lastSequence int, scope position.Interval, skipsDamage bool) *fold {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.folds[scope] == nil {
 		c.folds[scope] = &fold{source: &Export{Store: log.store}, log: log, lastSequence: lastSequence, scope: scope, mergeSlots: c.mergeSlots}
+		if skipsDamage {
+			c.folds[scope].skipRound = c.addSkipped
+		}
 	}
 	return c.folds[scope]
 }
@@ -158,10 +165,21 @@ func (f *fold) foldGroup(ctx context.Context, group int) (*run, error) {
 	if err := interruption.GetError(ctx); err != nil || int64(group) < f.decidingGroup.Load() {
 		return nil, err
 	}
+	var merged *run
 	rounds, err := f.log.readGroup(ctx, group, f.lastSequence)
-	if err != nil {
+	if err == nil {
+		merged, err = f.mergeRounds(ctx, group, rounds)
+	}
+	if f.skipRound == nil || !errors.Is(err, ErrCorrupt) {
+		return merged, err
+	}
+	if rounds, err = f.readIntactRounds(ctx, group); err != nil {
 		return nil, err
 	}
+	return f.mergeRounds(ctx, group, rounds)
+}
+
+func (f *fold) mergeRounds(ctx context.Context, group int, rounds []round) (*run, error) {
 	var layers []*layer
 	for _, file := range selectFiles(rounds, f.scope) {
 		layers = append(layers, f.source.newLayer([]File{file}, f.scope))

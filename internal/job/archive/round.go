@@ -322,12 +322,19 @@ func (l *roundLog) readGroup(ctx context.Context, group, lastSequence int, known
 		if rounds[i].Run == "" {
 			rounds[i], err = l.readRound(ctx, first+i)
 		}
-		if err == nil && rounds[i].PreviousRun != previous.Run {
-			err = newCorruptionError(l.store.String()+"/"+l.formatRoundName(first+i), "it follows another round %d, as in a mix of two copies", first+i-1)
+		if err == nil {
+			err = l.checkFollows(rounds[i], previous)
 		}
 		rounds[i].Marks, previous = nil, rounds[i]
 	}
 	return rounds, err
+}
+
+func (l *roundLog) checkFollows(r, previous round) error {
+	if r.PreviousRun != previous.Run {
+		return newCorruptionError(l.store.String()+"/"+l.formatRoundName(r.Sequence), "it follows another round %d, as in a mix of two copies", r.Sequence-1)
+	}
+	return nil
 }
 
 // searchSequences is a binary search below limit. For each result of isReached, the last call with it is the one next to the change.

@@ -20,11 +20,14 @@ import (
 )
 
 // OpenPartial is Open for an export that may be damaged. Without an intact manifest it uses the copy of that. If a base is
-// lost, the export has only the records of the increments above it.
+// lost, the export has only the records of the increments above it. A continuous backup skips its damaged rounds.
 func OpenPartial(ctx context.Context, location string, timeout time.Duration, baseDirectories ...string) (*Export, error) {
 	export, err := openDamagedLink(ctx, location, timeout)
 	if err != nil {
 		return nil, err
+	}
+	if export.IsContinuous() {
+		export.state.skipsDamage = true
 	}
 	search := baseSearch{timeout: timeout, directories: baseDirectories, acceptsCopy: true}
 	err = search.openBases(ctx, export)
@@ -290,5 +293,9 @@ func (e *Export) FindIncomplete(interval position.Interval) *position.Set {
 	if e.HasLostBase() {
 		return position.NewSet(interval)
 	}
-	return position.NewSet(e.listPartsOf(e.Files, interval)...).Complement(interval)
+	incomplete := position.NewSet(e.listPartsOf(e.Files, interval)...).Complement(interval)
+	for _, skipped := range e.ListSkippedRounds() {
+		incomplete.Add(skipped.Interval.Intersect(interval))
+	}
+	return incomplete
 }

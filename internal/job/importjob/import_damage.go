@@ -22,6 +22,13 @@ func (r *restorer) omitDamagedFiles(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	skippedRounds := r.export.ListSkippedRounds()
+	for _, skipped := range skippedRounds {
+		job.PrintNotice(r.options.Progress, "warning: a round is skipped, so a key that it changed may be absent or have an earlier value: %v", skipped.Cause)
+	}
+	if r.options.Mode == ImportDelete && len(skippedRounds) > 0 {
+		return job.NewInputError("a round is damaged, so --delete cannot tell which keys the backup lacks: pass --overwrite, or an --at before that round")
+	}
 	// Without a manifest, neither the export's prefix nor its catch-up is known.
 	if r.options.Mode == ImportDelete && (!r.export.IsFinished() || r.export.HasLostBase() || len(r.export.CatchUpFiles) < catchUpFileCount) {
 		return job.NewInputError("the manifest, a base or a file of the catch-up is missing or damaged, " +
