@@ -3253,7 +3253,9 @@ type ReplicaChecksum struct {
 	Checksum    []byte                 `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	RecordCount uint64                 `protobuf:"varint,3,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// Why the replica gave no checksum.
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// AppliedState.source_node_id.
+	SourceNodeId  uint64 `protobuf:"varint,160,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3314,6 +3316,13 @@ func (x *ReplicaChecksum) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *ReplicaChecksum) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
 }
 
 // CheckResponse holds the checksums of all voters at one log index.
@@ -3685,12 +3694,13 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
 	"hold_count\x18\x8c\x01 \x01(\x04R\tholdCount\x12(\n" +
 	"\x10has_outdated_log\x183 \x01(\bR\x0ehasOutdatedLog\x12'\n" +
-	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradictedJ\x04\b(\x10)J\x04\b-\x10.J\x04\b/\x100\"\x83\x01\n" +
+	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradictedJ\x04\b(\x10)J\x04\b-\x10.J\x04\b/\x100\"\xaa\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"\xb7\x01\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12%\n" +
+	"\x0esource_node_id\x18\xa0\x01 \x01(\x04R\fsourceNodeId\"\xb7\x01\n" +
 	"\rCheckResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +

@@ -33,6 +33,8 @@ type SpanHistory struct {
 	PartitionId uint64    `protobuf:"varint,6,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// That of the descriptor.
 	RecoveryEpoch uint64 `protobuf:"varint,7,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The records differed from those that the cluster has kept, and no majority of independent replicas showed which are wrong.
+	IsDisputed    bool `protobuf:"varint,160,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *SpanHistory) GetRecoveryEpoch() uint64 {
 		return x.RecoveryEpoch
 	}
 	return 0
+}
+
+func (x *SpanHistory) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
 }
 
 // HistoryRequest asks any replica for the SpanHistory of the partition that owns position, after a read barrier.
@@ -230,13 +239,15 @@ var File_internal_protocol_pb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xc1\x01\n" +
+	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xe3\x01\n" +
 	"\vSpanHistory\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
 	"\bbranches\x18\x03 \x03(\v2\x18.telwick.internal.BranchR\bbranches\x12!\n" +
 	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionId\x12%\n" +
-	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\",\n" +
+	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpoch\x12 \n" +
+	"\vis_disputed\x18\xa0\x01 \x01(\bR\n" +
+	"isDisputedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\",\n" +
 	"\x0eHistoryRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\"\xb2\x01\n" +
 	"\n" +

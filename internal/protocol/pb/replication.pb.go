@@ -309,7 +309,10 @@ type AppliedState struct {
 	EvictedCount  uint64 `protobuf:"varint,5,opt,name=evicted_count,json=evictedCount,proto3" json:"evicted_count,omitempty"`
 	EvictionFloor int64  `protobuf:"varint,6,opt,name=eviction_floor,json=evictionFloor,proto3" json:"eviction_floor,omitempty"`
 	// When the last comparison began that found all voters equal, or else the time of the first write. No entry's effect depends on it.
-	CheckTime     int64 `protobuf:"varint,15,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`
+	CheckTime int64 `protobuf:"varint,15,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`
+	// The node whose records this replica has copied, directly or not, since the last comparison that found all
+	// voters equal. 0 if there is none, or another replica confirmed the source. It differs between replicas.
+	SourceNodeId  uint64 `protobuf:"varint,160,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +392,13 @@ func (x *AppliedState) GetEvictionFloor() int64 {
 func (x *AppliedState) GetCheckTime() int64 {
 	if x != nil {
 		return x.CheckTime
+	}
+	return 0
+}
+
+func (x *AppliedState) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
 	}
 	return 0
 }
@@ -1762,7 +1772,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +
-	"\x12right_partition_id\x18\x03 \x01(\x04R\x10rightPartitionId\"\xe5\x01\n" +
+	"\x12right_partition_id\x18\x03 \x01(\x04R\x10rightPartitionId\"\x8c\x02\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1772,7 +1782,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\revicted_count\x18\x05 \x01(\x04R\fevictedCount\x12%\n" +
 	"\x0eeviction_floor\x18\x06 \x01(\x03R\revictionFloor\x12\x1d\n" +
 	"\n" +
-	"check_time\x18\x0f \x01(\x03R\tcheckTime\"\xeb\x01\n" +
+	"check_time\x18\x0f \x01(\x03R\tcheckTime\x12%\n" +
+	"\x0esource_node_id\x18\xa0\x01 \x01(\x04R\fsourceNodeId\"\xeb\x01\n" +
 	"\rRequestRecord\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1b\n" +

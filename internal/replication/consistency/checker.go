@@ -30,13 +30,14 @@ var (
 type Replicas interface {
 	// ProposeCheck puts a check into the partition's log, and returns its voters.
 	ProposeCheck(ctx context.Context, partitionID, checkID uint64) ([]*pb.Member, error)
-	// ProposeCheckTime tries to set LedPartition.CheckTime on every replica.
+	// ProposeCheckTime tries to set CheckedPartition.CheckTime on every replica.
 	ProposeCheckTime(partitionID uint64, startTime time.Time)
 	// RecordFailedCheck returns once the descriptor of a data partition that the node leads has a new pb.FailedCheck.
 	RecordFailedCheck(ctx context.Context, request *pb.PartitionRequest) (*pb.Route, error)
 	// Quarantine durably takes a replica out of service, and those that have since split off.
 	Quarantine(ctx context.Context, request *pb.QuarantineRequest) (*pb.Empty, error)
-	ListLedPartitions() []LedPartition
+	// ListCheckedPartitions returns the partitions whose background checks this node starts.
+	ListCheckedPartitions() []CheckedPartition
 }
 
 // Checker runs the checks that a node leads, and answers those of other nodes.
@@ -66,28 +67,43 @@ func (c *Checker) Register(server *wire.Server) {
 
 // checkPartition compares the voters' checksums at one log index, and quarantines a minority.
 func (c *Checker) checkPartition(ctx context.Context, request *pb.PartitionRequest) (*pb.CheckResponse, error) {
-	checkID, startTime := rand.Uint64()|1, time.Now()
-	voters, err := c.Replicas.ProposeCheck(ctx, request.PartitionId, checkID)
+	startTime := time.Now()
+	response, err := c.compareVoters(ctx, request.PartitionId, rand.Uint64()|1, func([]*pb.ReplicaChecksum) {})
+	if err == nil && AreAllEqual(response) {
+		c.Replicas.ProposeCheckTime(request.PartitionId, startTime)
+	}
+	return response, err
+}
+
+// compareVoters passes the checksums so far to onChecksum whenever one arrives.
+func (c *Checker) compareVoters(ctx context.Context, partitionID, checkID uint64, onChecksum func([]*pb.ReplicaChecksum)) (*pb.CheckResponse, error) {
+	voters, err := c.Replicas.ProposeCheck(ctx, partitionID, checkID)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.CheckResponse{Replicas: make([]*pb.ReplicaChecksum, len(voters))}
 	var calls sync.WaitGroup
+	var own *check
+	calls.Go(func() { own, err = c.waitForCheck(ctx, checkID) })
+	arrivals := make(chan *pb.ReplicaChecksum, len(voters))
 	for i, voter := range voters {
-		calls.Go(func() { response.Replicas[i] = c.fetchChecksum(ctx, voter.NodeId, checkID) })
+		calls.Go(func() {
+			response.Replicas[i] = c.fetchChecksum(ctx, voter.NodeId, checkID)
+			arrivals <- response.Replicas[i]
+		})
 	}
-	own, err := c.waitForCheck(ctx, checkID)
+	for received := []*pb.ReplicaChecksum{}; len(received) < len(voters); {
+		received = append(received, <-arrivals)
+		onChecksum(received)
+	}
 	calls.Wait()
 	if err != nil {
 		return nil, err
 	}
 	response.Index = own.index
 	c.CheckCount.Inc()
-	if err := c.quarantineMinority(ctx, request.PartitionId, own.descriptor, voters, response); err != nil {
+	if err := c.quarantineMinority(ctx, partitionID, own.descriptor, voters, response); err != nil {
 		return nil, err
-	}
-	if AreAllEqual(response) {
-		c.Replicas.ProposeCheckTime(request.PartitionId, startTime)
 	}
 	return response, nil
 }
@@ -137,14 +153,17 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, ch
 		c.SetAlarm(partitionID, fmt.Sprintf("the replicas of partition %d differ at index %d", partitionID, response.Index))
 	}
 	// The record comes first, because no later check finds the difference once the replica is rebuilt.
-	if response.HasDifference && checked != nil && !checked.IsSystem() && c.GetFeatureLevel() >= feature.Level2 {
-		if err := c.recordFailedCheck(ctx, checked); err != nil {
+	if response.HasDifference && checked != nil {
+		if err := c.RecordDifference(ctx, checked); err != nil {
 			return err
 		}
 	}
 	for _, index := range minorityIndexes {
 		voter := voters[index]
 		reason := fmt.Sprintf("its %d records at index %d differ from the majority's", response.Replicas[index].RecordCount, response.Index)
+		if isDisputed(response.Replicas, response.Replicas[index]) {
+			reason += disputeSuffix
+		}
 		_, err := rpc.CallNode(ctx, c.Router, voter.NodeId, methodQuarantine,
 			&pb.QuarantineRequest{PartitionId: partitionID, ReplicaId: voter.ReplicaId, Reason: reason, Start: checked.GetStart(), End: checked.GetEnd()})
 		if err != nil {
@@ -159,24 +178,4 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, ch
 		c.SetAlarm(partitionID, "")
 	}
 	return nil
-}
-
-// findMinority returns the indexes of the checksums that differ from that of a majority of results.
-func findMinority(results []*pb.ReplicaChecksum) (indexes []int, hasDifference bool) {
-	counts, majorityChecksum := map[string]int{}, ""
-	for _, result := range results {
-		if result.Failure != "" {
-			continue
-		}
-		counts[string(result.Checksum)]++
-		if counts[string(result.Checksum)] > len(results)/2 {
-			majorityChecksum = string(result.Checksum)
-		}
-	}
-	for i, result := range results {
-		if majorityChecksum != "" && result.Failure == "" && string(result.Checksum) != majorityChecksum {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes, len(counts) > 1
 }

@@ -19,8 +19,8 @@ func TestOnlyAMajorityOfAllVotersDefinesAMinority(t *testing.T) {
 		"ab-": {nil, true}, "abc": {nil, true}, "aab--": {nil, true}, "aabb": {nil, true},
 	} {
 		var results []*pb.ReplicaChecksum
-		for _, letter := range []byte(checksums) {
-			result := &pb.ReplicaChecksum{Checksum: []byte{letter}}
+		for index, letter := range []byte(checksums) {
+			result := &pb.ReplicaChecksum{NodeId: uint64(index + 1), Checksum: []byte{letter}}
 			if letter == '-' {
 				result = &pb.ReplicaChecksum{Failure: "timeout"}
 			}

@@ -14,7 +14,7 @@ import (
 
 // computeChecksum reads all of snapshot, and closes it.
 func computeChecksum(ctx context.Context, snapshot statemachine.Snapshot) (*pb.ReplicaChecksum, error) {
-	hasher, result, state := xxh3.New(), &pb.ReplicaChecksum{}, snapshot.State
+	hasher, result, state := xxh3.New(), &pb.ReplicaChecksum{SourceNodeId: snapshot.State.Applied.SourceNodeId}, snapshot.State
 	var buffer []byte
 	addNumbers := func(numbers ...uint64) {
 		buffer = buffer[:0]

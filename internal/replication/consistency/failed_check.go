@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -15,8 +16,11 @@ const recordTimeout = 10 * time.Second
 
 var methodRecordFailedCheck = wire.NewMethod[*pb.PartitionRequest, *pb.Route](106, "RecordFailedCheck", wire.RoleNode)
 
-// recordFailedCheck records a difference in checked, and in each partition that has since split off.
-func (c *Checker) recordFailedCheck(ctx context.Context, checked *pb.Descriptor) error {
+// RecordDifference records a failed check of checked, and of each partition that has since split off.
+func (c *Checker) RecordDifference(ctx context.Context, checked *pb.Descriptor) error {
+	if checked.IsSystem() || c.GetFeatureLevel() < feature.Level2 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	for rest, budget := checked.Interval(), retry.NewBudget(); !rest.IsEmpty(); {

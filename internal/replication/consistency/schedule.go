@@ -20,12 +20,15 @@ const (
 	phaseMultiplier = 0x9E3779B97F4A7C15
 )
 
-// LedPartition is a partition that the node leads.
-type LedPartition struct {
-	ID uint64
+// CheckedPartition is a partition that the node leads, or of which it has an unconfirmed copy.
+type CheckedPartition struct {
+	ID    uint64
+	IsLed bool
 	// CheckTime is when the voters were last known to be equal, or zero if that is unknown.
 	CheckTime        time.Time
 	HasLaggingMember bool
+	// IsInDoubt is true if a check has failed since CheckTime, or the node's replica is an unconfirmed copy.
+	IsInDoubt bool
 }
 
 // computePeriodStart returns the start of the partition's period that contains t. Periods last for interval,
@@ -35,9 +38,9 @@ func computePeriodStart(partitionID uint64, t time.Time, interval time.Duration)
 	return t.Add(-time.Duration(phase)).Truncate(interval).Add(time.Duration(phase))
 }
 
-// checkSchedule is what a leader remembers of one partition's background checks.
+// checkSchedule is what a node remembers of one partition's background checks.
 type checkSchedule struct {
-	LedPartition
+	CheckedPartition
 	// listTime is when the partition was first listed. It replaces a stored CheckTime of zero.
 	listTime time.Time
 	// attemptTime is the start of the last check, and retryDelay is 0 if that found all voters equal.
@@ -49,14 +52,17 @@ func (s *checkSchedule) isSamePeriod(a, b time.Time, interval time.Duration) boo
 	return computePeriodStart(s.ID, a, interval).Equal(computePeriodStart(s.ID, b, interval))
 }
 
-// isDue reports whether the current period lacks a successful check, and another attempt can succeed.
+// isDue reports whether the partition is in doubt or the current period lacks a successful check, and another attempt can succeed.
 func (s *checkSchedule) isDue(now time.Time, interval time.Duration) bool {
 	checkTime := s.CheckTime
 	if checkTime.IsZero() {
 		checkTime = s.listTime
 	}
-	if s.isSamePeriod(checkTime, now, interval) {
+	if !s.IsInDoubt && s.isSamePeriod(checkTime, now, interval) {
 		return false
+	}
+	if s.IsInDoubt && s.retryDelay == 0 {
+		return now.Sub(s.attemptTime) >= pollInterval
 	}
 	isRetryDue := s.retryDelay > 0 && now.Sub(s.attemptTime) >= s.retryDelay && !s.HasLaggingMember
 	return isRetryDue || !s.isSamePeriod(s.attemptTime, now, interval)
@@ -72,7 +78,7 @@ func (s *checkSchedule) recordAttempt(startTime time.Time, interval time.Duratio
 	s.attemptTime = startTime
 }
 
-// RunBackgroundChecks checks each partition that this node leads once in each of its periods, one at
+// RunBackgroundChecks checks each partition that this node leads once in each of its periods, and each one in doubt, one at
 // a time and the oldest first. It also has the leader check each partition whose ID arrives on requests. It returns when ctx ends.
 func (c *Checker) RunBackgroundChecks(ctx context.Context, requests <-chan uint64) {
 	ticker := time.NewTicker(pollInterval)
@@ -87,15 +93,15 @@ func (c *Checker) RunBackgroundChecks(ctx context.Context, requests <-chan uint6
 			continue
 		case <-ticker.C:
 		}
-		partitions, previous := c.Replicas.ListLedPartitions(), schedules
-		slices.SortStableFunc(partitions, func(a, b LedPartition) int { return a.CheckTime.Compare(b.CheckTime) })
+		partitions, previous := c.Replicas.ListCheckedPartitions(), schedules
+		slices.SortStableFunc(partitions, func(a, b CheckedPartition) int { return a.CheckTime.Compare(b.CheckTime) })
 		schedules = make(map[uint64]*checkSchedule, len(partitions))
 		for _, partition := range partitions {
 			schedule := previous[partition.ID]
 			if schedule == nil {
 				schedule = &checkSchedule{listTime: time.Now()}
 			}
-			schedule.LedPartition, schedules[partition.ID] = partition, schedule
+			schedule.CheckedPartition, schedules[partition.ID] = partition, schedule
 			c.checkIfDue(ctx, schedule)
 		}
 	}
@@ -103,11 +109,15 @@ func (c *Checker) RunBackgroundChecks(ctx context.Context, requests <-chan uint6
 
 func (c *Checker) requestCheck(ctx context.Context, partitionID uint64) {
 	c.Logger.Error("a committed log entry differs from the leader's; comparing the replicas", "partition", partitionID)
-	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout)
-	defer cancel()
-	if _, err := rpc.CallLeader(ctx, c.Router, partitionID, wire.MethodCheck, &pb.PartitionRequest{PartitionId: partitionID}); err != nil {
+	if _, err := c.callLeader(ctx, &pb.PartitionRequest{PartitionId: partitionID}); err != nil {
 		c.Logger.Error("the comparison failed; run `telwick cluster check`", "partition", partitionID, "error", err)
 	}
+}
+
+func (c *Checker) callLeader(ctx context.Context, request *pb.PartitionRequest) (*pb.CheckResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout)
+	defer cancel()
+	return rpc.CallLeader(ctx, c.Router, request.PartitionId, wire.MethodCheck, request)
 }
 
 func (c *Checker) checkIfDue(ctx context.Context, schedule *checkSchedule) {
@@ -115,7 +125,13 @@ func (c *Checker) checkIfDue(ctx context.Context, schedule *checkSchedule) {
 	if ctx.Err() != nil || interval <= 0 || !schedule.isDue(startTime, interval) {
 		return
 	}
-	response, err := c.checkPartition(ctx, &pb.PartitionRequest{PartitionId: schedule.ID})
+	var response *pb.CheckResponse
+	var err error
+	if request := (&pb.PartitionRequest{PartitionId: schedule.ID}); schedule.IsLed {
+		response, err = c.checkPartition(ctx, request)
+	} else {
+		response, err = c.callLeader(ctx, request)
+	}
 	if err != nil {
 		c.Logger.Debug("background check failed", "partition", schedule.ID, "error", err)
 	}

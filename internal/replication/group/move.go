@@ -37,6 +37,15 @@ func (g *Group) ConfirmLearner(replicaID uint64) bool {
 	return g.isAddedLearner(replicaID) && g.move.takeConfirmation(replicaID)
 }
 
+// IsOptionalAddition reports whether a move adds the replica, and is no repair of a missing or down voter.
+func (g *Group) IsOptionalAddition(replicaID uint64) bool {
+	if !g.isAddedLearner(replicaID) || g.descriptor.CountVoters() < pb.ReplicationFactor {
+		return false
+	}
+	removed := g.descriptor.FindMember(g.descriptor.Move.RemovedReplicaId)
+	return removed == nil || (g.environment.isAlive(removed) && !g.environment.Directory.IsLost(removed.NodeId))
+}
+
 func (g *Group) isAddedLearner(replicaID uint64) bool {
 	return statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.IsAdded(replicaID)
 }

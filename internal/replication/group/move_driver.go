@@ -30,6 +30,9 @@ const (
 // ErrSnapshotStalled marks the result of a snapshot that has made no progress for longer than a move may.
 var ErrSnapshotStalled = errors.New("the snapshot has stalled")
 
+// ErrSourceDiffers marks the result of a snapshot that was not sent, because its records may be wrong.
+var ErrSourceDiffers = errors.New("another replica differs from the sender of the snapshot")
+
 // moveDriver chooses a leader's next step in the move that the descriptor records. Any leader can
 // continue a move.
 type moveDriver struct {
@@ -149,7 +152,7 @@ func (d *moveDriver) recordSnapshot(tick uint64, err error, isReadOnly bool) {
 	} else {
 		d.failedTicks += min(tick-d.snapshotEndTick, maxFailedSnapshotTicks)
 	}
-	if errors.Is(err, ErrSnapshotStalled) {
+	if errors.Is(err, ErrSnapshotStalled) || errors.Is(err, ErrSourceDiffers) {
 		d.failedTicks = moveTimeoutTicks
 	}
 	d.snapshotEndTick = tick

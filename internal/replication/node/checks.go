@@ -63,16 +63,19 @@ func (s *service) Quarantine(ctx context.Context, request *pb.QuarantineRequest)
 	return response, s.config.Engine.Flush()
 }
 
-// ListLedPartitions implements consistency.Replicas.
-func (s *service) ListLedPartitions() []consistency.LedPartition {
-	return queryReplicas(s.executor, func(_ *loop, r *replica) (partition consistency.LedPartition, isLeader bool) {
-		if !r.group.IsLeader() {
-			return partition, false
-		}
-		partition.ID, partition.HasLaggingMember = r.group.PartitionID(), len(r.group.BuildReport().LaggingNodeIds) > 0
-		if checkTime := r.apply.applier.GetCheckTime(); checkTime != 0 {
+// ListCheckedPartitions implements consistency.Replicas.
+func (s *service) ListCheckedPartitions() []consistency.CheckedPartition {
+	return queryReplicas(s.executor, func(_ *loop, r *replica) (partition consistency.CheckedPartition, isChecked bool) {
+		descriptor, checkTime := r.group.Descriptor(), r.apply.applier.GetCheckTime()
+		partition.ID, partition.IsLed = descriptor.PartitionId, r.group.IsLeader()
+		partition.IsInDoubt = r.apply.applier.IsUnconfirmedCopy() && descriptor.Move == nil && descriptor.CountVoters() >= pb.ReplicationFactor
+		if checkTime != 0 {
 			partition.CheckTime = time.UnixMilli(checkTime)
 		}
-		return partition, true
+		if partition.IsLed {
+			partition.HasLaggingMember = len(r.group.BuildReport().LaggingNodeIds) > 0
+			partition.IsInDoubt = partition.IsInDoubt || slices.ContainsFunc(descriptor.FailedChecks, func(check *pb.FailedCheck) bool { return check.CleanTime == checkTime })
+		}
+		return partition, partition.IsLed || partition.IsInDoubt
 	})
 }

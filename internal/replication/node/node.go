@@ -144,7 +144,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.service = newService(n.shared)
 	router := &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress}
 	splitter := newSplitter(n.shared, router)
-	checker := &consistency.Checker{
+	n.checker = &consistency.Checker{
 		NodeID: config.NodeID, Replicas: n.service, Checksums: &n.checksums, Stopped: n.executor.ctx.Done(),
 		GetFeatureLevel: config.Cluster.GetFeatureLevel,
 		Router:          router, GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
@@ -160,13 +160,13 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { n.metrics.recentWrites.run(n.executor.ctx, n.metrics.writeSeconds) })
-	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx, n.checkRequests) })
+	n.executor.spawn(func() { n.checker.RunBackgroundChecks(n.executor.ctx, n.checkRequests) })
 
 	n.transport.Register(server)
 	n.service.register(server)
 	n.service.registerCutMethods(server)
 	snapshotTransfers{n.shared}.register(server)
-	checker.Register(server)
+	n.checker.Register(server)
 	methodReadPatch.Handle(server, l.damage.patcher.readPatch)
 	wire.MethodSplit.Handle(server, splitter.split)
 	return n, nil

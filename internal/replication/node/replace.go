@@ -6,6 +6,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/consistency"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -162,7 +163,9 @@ func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) err
 	if !p.keepsCopy || span.Interval.IsEmpty() {
 		return nil
 	}
-	return p.quarantineSpan(span, staged, p.replaced.describeHistory(), p.replaced.group.ReplicaID())
+	history := p.replaced.describeHistory()
+	history.IsDisputed = consistency.IsDisputedReason(p.replaced.outOfServiceReason)
+	return p.quarantineSpan(span, staged, history, p.replaced.group.ReplicaID())
 }
 
 // copyReplacedSpans copies the retained records from before a recovery that the snapshot would replace, and whose writes it may lack.

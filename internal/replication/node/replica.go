@@ -67,6 +67,8 @@ type replica struct {
 	reopenTick uint64
 	// copyRetryTick is the first tick at which a snapshot is accepted after the data could not be quarantined.
 	copyRetryTick uint64
+	// comparison is the last one that let a move copy the replica.
+	comparison sourceComparison
 
 	size        splitpolicy.SizeTracker
 	load        splitpolicy.LoadTracker

@@ -98,7 +98,20 @@ func (b *snapshotBases) recordFailure(partitionID uint64, err error) {
 		b.failedCounts[partitionID] = maxFailedIncrements
 		b.loop.metrics.snapshotMismatches.Inc()
 		b.loop.config.Logger.Warn("the outdated records of a partition cannot be updated, so it gets a whole snapshot", "partition", partitionID, "error", err)
+		if base.replica != nil {
+			b.recordDifference(base.replica.group.Descriptor())
+		}
 	}
+}
+
+// recordDifference reports that either replica may have served wrong records. No check finds that once the whole snapshot is installed.
+func (b *snapshotBases) recordDifference(descriptor *pb.Descriptor) {
+	s := b.loop.shared
+	s.executor.spawn(func() {
+		if err := s.checker.RecordDifference(s.executor.ctx, descriptor); err != nil {
+			s.config.Logger.Error("an outdated replica differed from the sender of its snapshot", "partition", descriptor.PartitionId, "error", err)
+		}
+	})
 }
 
 func (b *snapshotBases) forgetAttempts(partitionID uint64) {

@@ -197,6 +197,12 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 		"the history is unknown, and the version follows a jump": {
 			branches: []*pb.Branch{level1, shared, later}, quarantined: recordMap{"next": {"v", 1010}}, lost: recordMap{"next": {"v", 1010}},
 		},
+		"the records are disputed": {
+			history: &pb.SpanHistory{Branches: []*pb.Branch{shared}, IsDisputed: true}, branches: []*pb.Branch{shared, later}, isUnproven: true,
+			quarantined: recordMap{"equal": {"v", 1000}, "differing": {"1000", 1001}, "absent": {"v", 1002}, "replaced": {"v", 1003}},
+			live:        recordMap{"equal": {"v", 1000}, "differing": {"9000", 1001}, "replaced": {"later", 5000}, "extra": {"v", 1004}, "new": {"v", 5001}},
+			lost:        recordMap{"differing": {"1000", 1001}, "absent": {"v", 1002}}, lostDeletions: []string{"extra"},
+		},
 		"the interval is abandoned": {
 			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared}},
 			quarantined: recordMap{"key": {"v", 1000}}, lost: recordMap{"key": {"v", 1000}},

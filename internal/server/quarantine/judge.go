@@ -130,9 +130,9 @@ func (j *spanJudge) loadHistory(p position.Position) error {
 func (j *spanJudge) isAbandoned() bool { return len(j.live.Branches) == 0 }
 
 // isPartContained reports whether j.live has every write of the quarantined history. That includes the end of a log:
-// a write is acknowledged before any replica stores its commit index.
+// a write is acknowledged before any replica stores its commit index. Of disputed records, the history proves nothing.
 func (j *spanJudge) isPartContained() bool {
-	return j.sharedVersion != 0 && j.sharedVersion >= j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
+	return !j.quarantined.IsDisputed && j.sharedVersion != 0 && j.sharedVersion >= j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
 }
 
 // isWriteContained reports whether j.live has the write that has given a quarantined record its version.
@@ -165,11 +165,14 @@ func (j *spanJudge) judgeRecord(record page.Record) error {
 		return nil
 	}
 	live, err := j.takeLiveRecord(p)
+	if j.quarantined.IsDisputed { // Only a later write settles the dispute.
+		isContained = isContained && live != nil && live.Version >= j.sharedVersion
+	}
 	if err != nil || isContained || (live != nil && bytes.Equal(live.Value, record.Value)) {
 		return err
 	}
 	j.verdict.recordCount++
-	j.verdict.isUnproven = j.verdict.isUnproven || !j.isWriteProvenLost(record.Version)
+	j.verdict.isUnproven = j.verdict.isUnproven || j.quarantined.IsDisputed || !j.isWriteProvenLost(record.Version)
 	return j.sink.addRecord(record)
 }
 
@@ -224,5 +227,6 @@ func (j *spanJudge) judgeAbsence(live kvclient.Record) error {
 		return nil
 	}
 	j.verdict.deletionCount++
+	j.verdict.isUnproven = j.verdict.isUnproven || j.quarantined.IsDisputed
 	return j.sink.addDeletion(live.Key, live.Version)
 }
