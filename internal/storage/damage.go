@@ -22,7 +22,7 @@ type Damage struct {
 // IsPatchable reports whether the damage is in a block file, so that Engine.Patch can repair it.
 func (d Damage) IsPatchable() bool { return d.file != nil }
 
-// FindDamage verifies every stored block and delta row of the view, also those that newer rows hide.
+// FindDamage verifies every stored index, block and delta row of the view, also those that newer rows hide.
 // It returns a temporary error instead of reporting an interval for it.
 func (v *View) FindDamage(ctx context.Context) (found []Damage, err error) {
 	for _, s := range v.segments {
@@ -56,6 +56,9 @@ func (v *View) verifyFile(ctx context.Context, file *blockfile.File, interval po
 	reader := v.reader.files.AcquireReader()
 	defer reader.Release()
 	blockIndex, limit, err := reader.Reset(file, interval)
+	if err == nil {
+		err = file.VerifyIndex()
+	}
 	if IsTemporary(err) {
 		return nil, nil, err
 	}

@@ -68,7 +68,7 @@ func (c *Checker) Register(server *wire.Server) {
 // checkPartition compares the voters' checksums at one log index, and quarantines a minority.
 func (c *Checker) checkPartition(ctx context.Context, request *pb.PartitionRequest) (*pb.CheckResponse, error) {
 	startTime := time.Now()
-	response, err := c.compareVoters(ctx, request.PartitionId, rand.Uint64()|1, func([]*pb.ReplicaChecksum) {})
+	response, err := c.compareVoters(ctx, request.PartitionId, rand.Uint64()|readsDiskFlag, func([]*pb.ReplicaChecksum) {})
 	if err == nil && AreAllEqual(response) {
 		c.Replicas.ProposeCheckTime(request.PartitionId, startTime)
 	}

@@ -12,8 +12,11 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// readsDiskFlag is set in the ID of a check that also verifies the disks. Any other check may read from caches.
+const readsDiskFlag = 1
+
 // computeChecksum reads all of snapshot, and closes it.
-func computeChecksum(ctx context.Context, snapshot statemachine.Snapshot) (*pb.ReplicaChecksum, error) {
+func computeChecksum(ctx context.Context, checkID uint64, snapshot statemachine.Snapshot) (*pb.ReplicaChecksum, error) {
 	hasher, result, state := xxh3.New(), &pb.ReplicaChecksum{SourceNodeId: snapshot.State.Applied.SourceNodeId}, snapshot.State
 	var buffer []byte
 	addNumbers := func(numbers ...uint64) {
@@ -31,7 +34,11 @@ func computeChecksum(ctx context.Context, snapshot statemachine.Snapshot) (*pb.R
 		summary := snapshot.Holds.Summarize(position.All())
 		addNumbers(summary.Count, summary.Digest)
 	}
-	err := snapshot.View.Iterate(ctx, func(_ uint64, key, value []byte, version uint64) error {
+	iterate := snapshot.View.Iterate
+	if checkID&readsDiskFlag != 0 {
+		iterate = snapshot.View.IterateStored
+	}
+	err := iterate(ctx, func(_ uint64, key, value []byte, version uint64) error {
 		addNumbers(uint64(len(key)), uint64(len(value)), version)
 		_, _ = hasher.Write(key)
 		_, _ = hasher.Write(value)

@@ -17,7 +17,8 @@ func (c *Checker) ConfirmOwnReplica(ctx context.Context, partitionID uint64, don
 	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout)
 	defer cancel()
 	var ownVotes tally
-	response, err := c.compareVoters(ctx, partitionID, rand.Uint64()|1, func(received []*pb.ReplicaChecksum) {
+	checkID := max(rand.Uint64()&^readsDiskFlag, 2) // 0 is no check.
+	response, err := c.compareVoters(ctx, partitionID, checkID, func(received []*pb.ReplicaChecksum) {
 		index := slices.IndexFunc(received, func(result *pb.ReplicaChecksum) bool { return result.NodeId == c.NodeID })
 		if index < 0 || ownVotes.sourceCount > 1 {
 			return

@@ -67,7 +67,7 @@ func (t *ChecksumTable) Compute(ctx context.Context, checkID uint64, snapshot st
 	if c == nil {
 		return snapshot.View.Close()
 	}
-	result, err := computeChecksum(ctx, snapshot)
+	result, err := computeChecksum(ctx, checkID, snapshot)
 	if err != nil {
 		result = &pb.ReplicaChecksum{Failure: err.Error()}
 	}

@@ -6,11 +6,14 @@ import (
 	"io"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/base/blockingio"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/storeerr"
+	"github.com/telwick/telwick/position"
 )
 
 // Summary identifies a block file: its blocks, their symbol table if they need one, and their index. The segment table
@@ -113,6 +116,46 @@ func (f *File) open() (*fileContents, error) {
 	if contents := f.contents.Load(); contents != nil {
 		return contents, nil
 	}
+	contents, err := f.readContents()
+	if err != nil {
+		return nil, err
+	}
+	f.contents.CompareAndSwap(nil, contents)
+	return f.contents.Load(), nil
+}
+
+// VerifyIndex reads the index and the symbol table again, as the next process will.
+func (f *File) VerifyIndex() error {
+	_, err := f.readContents()
+	return err
+}
+
+// Evict makes the next reads of the index, the symbol table and the blocks of a non-empty interval reach the disk.
+func (f *File) Evict(interval position.Interval) error {
+	index, err := f.LoadIndex()
+	if err != nil {
+		return err
+	}
+	handle, err := f.handle.pin()
+	if err != nil {
+		return err
+	}
+	defer f.handle.unpin()
+	evictRange := func(start, end uint32) {
+		// The kernel keeps a folio that is only partly within the range.
+		const maxFolioSize = 2 << 20
+		offset := int64(start) / maxFolioSize * maxFolioSize
+		blockingio.Evict(handle.Fd(), offset, (int64(end)/maxFolioSize+1)*maxFolioSize-offset)
+	}
+	if handle.Fd() != vfs.InvalidFd {
+		first, limit := index.FindRange(interval)
+		evictRange(index.entries[first].Offset, index.entries[limit].Offset)
+		evictRange(index.getTotals().Offset, f.IndexOffset+f.IndexSize)
+	}
+	return nil
+}
+
+func (f *File) readContents() (*fileContents, error) {
 	index, err := f.readIndex()
 	contents := &fileContents{index: index}
 	if err == nil {
@@ -121,8 +164,7 @@ func (f *File) open() (*fileContents, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the index of %s: %w", f.path, err)
 	}
-	f.contents.CompareAndSwap(nil, contents)
-	return f.contents.Load(), nil
+	return contents, nil
 }
 
 func (f *File) readIndex() (Index, error) {
