@@ -75,6 +75,7 @@ func TestReplicaThatDiffersGetsAWholeSnapshot(t *testing.T) {
 		changes := c.missChanges(func(absentID uint64) { c.loseKey(absentID, "key0") }, func() {})
 		c.startNode(changes.absentID)
 		require.Equal(t, []float64{1, 0, 1}, c.requireCaughtUp(changes))
+		c.requireFailedCheck()
 	})
 }
 
