@@ -3,7 +3,7 @@
 | Lead | Result |
 | --- | --- |
 | A cut-off pair of four nodes keeps its lease after the other side has added nodes | Reproduced. [No fix is possible](../bugs/replaced-pair-keeps-serving.md#still-open) while half of a cluster must serve |
-| The restored former voters of a partition that has wholly moved serve old values if they start first | Reproduced with three of six nodes, while the other three are down. They have the same disks and receive the same messages as after a reboot with no move, and must then serve. `TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown` is the expected failure |
+| The restored former voters of a partition that has wholly moved serve old values if they start first | Reproduced with three of six nodes, while the other three are down. They have the same disks and receive the same messages as after a reboot with no move, and must then serve. Superseded: [they now wait](../bugs/restored-former-voters-serve.md) |
 | A disk that was copied after a clean stop lets a restored minority count closed ports | By reading, true. The copy equals the disk after that stop, so this is the [open case](../bugs/replaced-pair-keeps-serving.md#still-open) of a clean stop |
 | The record of a clean stop reused the field number of a flag with the opposite meaning | No release wrote that flag. The number is now reserved |
 | Two voters recover at the same epoch after an automatic recovery | Obsolete: [that recovery was removed](../bugs/forced-loss-undoes-a-split.md) |

@@ -1,6 +1,7 @@
 package forks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -50,11 +51,14 @@ func TestReplacedReplicaStaysWhileNoLaterVoterAnswers(t *testing.T) {
 	})
 }
 
-// The restored former voters cannot learn of their replacement, and acknowledge a put. Their successors then return.
+// The system partition is restored too, so the former voters cannot learn of their replacement, and acknowledge a put. Their successors then return.
 func TestWriteOfRestoredFormerVotersIsReportedAfterTheirSuccessorsReturn(t *testing.T) {
-	recoverytest.Run(t, 6, func(c *recoveryCluster) {
+	recoverytest.Run(t, 8, func(c *recoveryCluster) {
+		formerIDs, systemIDs := c.VoterIDs, c.FetchStatus().SystemPartition.Replicas
+		require.Subset(c, systemIDs, formerIDs)
+		c.VoterIDs, c.SpareIDs = systemIDs, slices.DeleteFunc(c.SpareIDs, func(nodeID uint64) bool { return slices.Contains(systemIDs, nodeID) })
 		c.RestoreVotersAcross(func() {
-			for index, voterID := range c.VoterIDs {
+			for index, voterID := range formerIDs {
 				c.MovePartition(c.PartitionID, voterID, c.SpareIDs[index])
 			}
 			c.StopNodes(c.SpareIDs...)

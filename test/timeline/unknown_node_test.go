@@ -95,15 +95,16 @@ func TestHalfOfTheClusterIsReplacedOnlyByAnotherClusterAfterANodeWasAdded(t *tes
 	})
 }
 
-// The restored nodes are half of the cluster, and their disks equal those of a cluster in which the moves never
-// happened, which must serve. So they serve, and a reader that has seen the lost write notices.
+// The disks were copied before the successors joined, so they equal those of a whole cluster of three, which must
+// serve. So they serve, and a reader that has seen the lost write notices.
 func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing.T) {
-	recoverytest.Run(t, 6, func(c *recoveryCluster) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		var history string
 		var version uint64
 		gateway := &recoverytest.Cluster{Cluster: &virtualcluster.Cluster{T: c.T, HTTPClient: c.HTTPClient, Nodes: c.Nodes[c.VoterIDs[0]-1:]}}
 		c.RestoreVotersAcross(func() {
 			for index, voterID := range c.VoterIDs {
+				c.SpareIDs = append(c.SpareIDs, c.AddNode())
 				c.MovePartition(c.PartitionID, voterID, c.SpareIDs[index])
 			}
 			var err error

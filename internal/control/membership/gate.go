@@ -31,8 +31,10 @@ type deliveryGate struct {
 	// renewalTime is the last time at which the process is known to have missed nothing.
 	renewalTime atomic.Pointer[time.Time]
 	// leaseTime is nil until the process has first reached half of the cluster.
-	leaseTime     atomic.Pointer[time.Time]
-	stoppedSignal chan struct{}
+	leaseTime atomic.Pointer[time.Time]
+	// hasConfirmation is that of the directory, and counts only with the lease.
+	hasConfirmation atomic.Bool
+	stoppedSignal   chan struct{}
 
 	mu sync.Mutex
 	// renewalSignal is closed and replaced at each renewal.
@@ -116,6 +118,9 @@ func (g *deliveryGate) renew(now time.Time) {
 // renewLease takes a lease from contactTime, if that is valid and ends later than the last. Only one goroutine may call it.
 func (g *deliveryGate) renewLease(contactTime time.Time) {
 	if now := time.Now(); measureElapsed(contactTime, now) < min(g.getLeaseAge(now), leaseDuration) {
+		if g.isLeaseExpired(now) {
+			g.hasConfirmation.Store(false)
+		}
 		g.leaseTime.Store(&contactTime)
 		g.wakeWaiters()
 	}

@@ -35,6 +35,8 @@ type gossiper struct {
 	peers    *peerRegistry
 	gate     *deliveryGate
 	contacts contactTable
+	// confirmedContactTime is nil, or the last contact with a node whose directory was confirmed.
+	confirmedContactTime atomic.Pointer[time.Time]
 	// receivedPolls holds a receivedPoll by node ID.
 	receivedPolls sync.Map
 	// isPolling is Gossip.IsPolling, and isPollingByNodeID holds that of each node that has answered a poll since it became true.
@@ -112,6 +114,9 @@ func (g *gossiper) exchange(ctx context.Context, pool *wire.Pool, target wire.Ta
 			return nil, err
 		}
 	}
+	if response.IsDirectoryConfirmed {
+		g.confirmedContactTime.Store(&requestTime)
+	}
 	g.contacts.recordResponse(response, requestTime)
 	return response, nil
 }
@@ -127,8 +132,9 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 	g.acceptConfirmation(request)
 	g.pollDelegatedNodes(ctx, request.DelegatedNodeIds)
 	// The directory version is read second, so that it includes the membership that came with each contact.
-	contactAges := g.contacts.exportAges()
+	contactAges, isDirectoryConfirmed := g.contacts.exportAges(), g.gate.isDirectoryConfirmed(time.Now())
 	response := g.buildGossip()
+	response.IsDirectoryConfirmed = isDirectoryConfirmed
 	response.UnconfirmedIncarnation = g.requestConfirmation(request)
 	response.ProbedProcess, response.ContactAgesMs, response.IsPolling = probed, contactAges, g.isPolling.Load()
 	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)

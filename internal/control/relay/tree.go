@@ -139,3 +139,9 @@ func (r *Relay) ObserveReport(controllerVersion uint64) {
 	r.controllerVersion.Store(controllerVersion)
 	r.progressSignal.Notify()
 }
+
+// HasControllerVersion reports whether the table has the version of the last ObserveReport, and that is not 0.
+func (r *Relay) HasControllerVersion() bool {
+	version := r.controllerVersion.Load()
+	return version != 0 && r.Table.GetVersion() >= version
+}

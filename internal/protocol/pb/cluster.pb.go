@@ -882,10 +882,12 @@ type Gossip struct {
 	// In a request: the nodes that the recipient polls before it responds, so that they are among its contacts.
 	DelegatedNodeIds []uint64 `protobuf:"varint,18,rep,packed,name=delegated_node_ids,json=delegatedNodeIds,proto3" json:"delegated_node_ids,omitempty"`
 	// In a response: the sender polls for its own lease, so its contacts include those of its sample.
-	IsPolling     bool   `protobuf:"varint,19,opt,name=is_polling,json=isPolling,proto3" json:"is_polling,omitempty"`
-	TimelineId    uint64 `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPolling bool `protobuf:"varint,19,opt,name=is_polling,json=isPolling,proto3" json:"is_polling,omitempty"`
+	// In a response: the sender's directory is known not to come from restored disks alone.
+	IsDirectoryConfirmed bool   `protobuf:"varint,160,opt,name=is_directory_confirmed,json=isDirectoryConfirmed,proto3" json:"is_directory_confirmed,omitempty"`
+	TimelineId           uint64 `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -1019,6 +1021,13 @@ func (x *Gossip) GetDelegatedNodeIds() []uint64 {
 func (x *Gossip) GetIsPolling() bool {
 	if x != nil {
 		return x.IsPolling
+	}
+	return false
+}
+
+func (x *Gossip) GetIsDirectoryConfirmed() bool {
+	if x != nil {
+		return x.IsDirectoryConfirmed
 	}
 	return false
 }
@@ -1834,7 +1843,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb5\x06\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1852,7 +1861,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x12,\n" +
 	"\x12delegated_node_ids\x18\x12 \x03(\x04R\x10delegatedNodeIds\x12\x1d\n" +
 	"\n" +
-	"is_polling\x18\x13 \x01(\bR\tisPolling\x12\x1f\n" +
+	"is_polling\x18\x13 \x01(\bR\tisPolling\x125\n" +
+	"\x16is_directory_confirmed\x18\xa0\x01 \x01(\bR\x14isDirectoryConfirmed\x12\x1f\n" +
 	"\vtimeline_id\x187 \x01(\x06R\n" +
 	"timelineId\x1a@\n" +
 	"\x12ContactAgesMsEntry\x12\x10\n" +

@@ -8,7 +8,7 @@ import (
 )
 
 // ListAwaitedNodes returns the nodes that an active fence waits for, which after Advance are at least
-// one. A sole voter names its own node, since no answer can end its wait.
+// one, unless it only awaits the directory. A sole voter names its own node, since no answer can end its wait.
 func (f *Fence) ListAwaitedNodes(state *lineage.State) []uint64 {
 	switch {
 	case !f.IsActive():
@@ -30,7 +30,7 @@ func (f *Fence) ListAwaitedNodes(state *lineage.State) []uint64 {
 	if len(neededIDs) > 0 {
 		return neededIDs
 	}
-	// Rule 2 does not hold, so some member is silent.
+	// Rule 2 does not hold, so some member is silent, or the directory is unconfirmed.
 	return f.listOtherNodes(isSilent)
 }
 

@@ -10,6 +10,8 @@
 //  2. Every other voter has answered. Whatever the replica promised, one of them knows.
 //  3. A quorum has answered, and so has every other member that an exclusion does not cover.
 //
+// Rules 2 and 3 also need a confirmed directory, since the members that answer may all be restored, and since replaced.
+//
 // A sole voter, which a recovery creates, has only rule 1. Any node, including one that joined
 // later, may have become a voter since its disk was copied, so no set of answers is evidence.
 //
@@ -64,6 +66,8 @@ type Fence struct {
 	minLastEntryID EntryID
 	// maxReplayedEntryID bounds the entries that the replica may have applied before it started.
 	maxReplayedEntryID EntryID
+	// AwaitsDirectory keeps rules 2 and 3 from ending the probing.
+	AwaitsDirectory bool
 }
 
 // New returns the active fence of the replica on nodeID whose log stores completeSequence.

@@ -88,7 +88,7 @@ func (f *Fence) findSatisfiedRule(state *lineage.State) rule {
 	switch {
 	case hasStampQuorum && state.IsIntactSince(f.completeSequence):
 		return ruleIntact
-	case f.IsSoleVoter():
+	case f.IsSoleVoter(), f.AwaitsDirectory && f.IsProbing():
 		return ruleNone
 	case !slices.ContainsFunc(f.descriptor.Members, isSilentVoter):
 		return ruleAllVoters

@@ -60,8 +60,19 @@ func (g *Group) tickFence() {
 	}
 }
 
+// updateDirectoryWait exempts the system partition, which confirms the directory.
+func (g *Group) updateDirectoryWait() {
+	if !g.fence.IsProbing() || g.descriptor.IsSystem() || g.environment.IsDirectoryConfirmed == nil {
+		return
+	}
+	wasWaiting := g.fence.AwaitsDirectory
+	if g.fence.AwaitsDirectory = !g.environment.IsDirectoryConfirmed(); wasWaiting && !g.fence.AwaitsDirectory && !g.isStopped {
+		g.CheckMembership()
+	}
+}
+
 func (g *Group) advanceFence() {
-	if g.isStopped || g.isRemovalDeferred {
+	if g.updateDirectoryWait(); g.isStopped || g.isRemovalDeferred {
 		return
 	}
 	wasActive := g.fence.IsActive()

@@ -65,6 +65,8 @@ func (g *Group) newNotLeaderError() *pb.Error {
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the only voter has no evidence that its disk is current; see `telwick cluster status`")
 	case g.environment.IsAwaitingMajority != nil && g.environment.IsAwaitingMajority():
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the node has no lease, because it reaches fewer than half of the cluster; see `telwick cluster status`")
+	case g.fence.IsProbing() && g.fence.AwaitsDirectory && len(g.listAwaitedNodes()) == 0:
+		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has rebooted, and the partition may have moved to the nodes that are down; see `telwick cluster status`")
 	case g.fence.IsProbing():
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.listAwaitedNodes())
 	case leader == nil:

@@ -46,6 +46,8 @@ type Cluster interface {
 	MayServe() bool
 	// IsAwaitingMajority reports whether the node reaches other nodes, but too few for a lease.
 	IsAwaitingMajority() bool
+	// IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
+	IsDirectoryConfirmed() bool
 	// ListNodes returns the directory's nodes in order of their IDs.
 	ListNodes() []*pb.NodeRecord
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
