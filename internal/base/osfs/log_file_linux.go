@@ -32,6 +32,9 @@ const (
 	directWriteTimeout = time.Minute
 )
 
+// blockDeviceDirectory links each MAJOR:MINOR to its device. Tests replace it.
+var blockDeviceDirectory = "/sys/dev/block"
+
 // logFile is a file from OpenReadWrite. journal/decisions/direct-log.md compares its ways of writing.
 type logFile struct {
 	file
@@ -73,6 +76,10 @@ func (f *logFile) openDirect() {
 	if unix.Fstatfs(int(f.Fd()), &status) != nil || (status.Type != unix.EXT4_SUPER_MAGIC && status.Type != unix.XFS_SUPER_MAGIC) || !blockingio.HasRing() {
 		return
 	}
+	var fileStatus unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &fileStatus) != nil || mayBeStacked(fileStatus.Dev) {
+		return
+	}
 	// The file may have been renamed.
 	direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", f.Fd()), os.O_WRONLY|unix.O_DIRECT, 0)
 	if err != nil {
@@ -85,6 +92,17 @@ func (f *logFile) openDirect() {
 	}
 	// A direct write would have to block to evict a cached page.
 	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
+
+// mayBeStacked reports whether a block device may pass its writes to others. Linux's RAID 1 and 10 ignore a mirror's refusal
+// of a write with RWF_NOWAIT, which the ring uses, so an acknowledged batch could reach only one mirror.
+func mayBeStacked(device uint64) bool {
+	path := fmt.Sprintf("%s/%d:%d", blockDeviceDirectory, unix.Major(device), unix.Minor(device))
+	if _, err := os.Stat(path + "/partition"); err == nil {
+		path += "/.." // The kernel resolves the link first.
+	}
+	lowerDevices, err := os.ReadDir(path + "/slaves")
+	return err != nil || len(lowerDevices) > 0
 }
 
 // waitForDirectWrites waits for the lock of another direct descriptor of the file. A write of the ring keeps that lock

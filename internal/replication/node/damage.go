@@ -19,8 +19,9 @@ const (
 	// The delay between the rounds of one repair doubles between these bounds.
 	minRepairDelay, maxRepairDelay = 250 * time.Millisecond, time.Minute
 	// maxUnconfirmedErrorCount read errors are tolerated although the replica then verifies. They were
-	// transient, or came from a view that preceded a patch.
+	// transient, or came from a view that preceded a patch. The count ends unconfirmedErrorTicks after the last repair.
 	maxUnconfirmedErrorCount = 3
+	unconfirmedErrorTicks    = 60 * group.TicksPerSecond
 	maxConcurrentRepairs     = 4
 	// damagedTransferTicks separates the transfers of a leader whose peers may have the same damage.
 	damagedTransferTicks = 20 * group.TicksPerSecond
@@ -37,6 +38,8 @@ type damageState struct {
 	readErr               error
 	unconfirmedErrorCount int
 	isRepairing           bool
+	// verifiedTick is when the last verification ended.
+	verifiedTick uint64
 	// transferTick is the first tick at which a refusal may transfer the leadership.
 	transferTick uint64
 	// storedState is nil, or the state that the store holds of a corrupt replica. A failed applier has a later, incomplete one.
@@ -51,6 +54,9 @@ type damageRepairer struct {
 
 // handleReadError takes an error that is not temporary.
 func (d damageRepairer) handleReadError(r *replica, cause error) {
+	if !r.damage.isRepairing && d.loop.environment.Tick-r.damage.verifiedTick >= unconfirmedErrorTicks {
+		r.damage.unconfirmedErrorCount = 0
+	}
 	r.damage.readErr = cause
 	d.startRepair(r)
 }
@@ -91,7 +97,7 @@ func (d damageRepairer) finishVerification(r *replica, found []storage.Damage, r
 	if !r.isRunning() { // A corrupt replica keeps its alarm until it has reopened.
 		return r.isPatchable() && slices.ContainsFunc(found, storage.Damage.IsPatchable)
 	}
-	state.intervals = position.Set{}
+	state.intervals, state.verifiedTick = position.Set{}, d.loop.environment.Tick
 	for _, damage := range found {
 		state.intervals.Add(damage.Span.Interval)
 	}

@@ -221,6 +221,7 @@ func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
 
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.
 func (m *lifecycleManager) handleApplyError(r *replica, cause error) {
+	r.apply.hasFailed = true
 	isFatal := errors.Is(cause, statemachine.ErrCommit)
 	if isFatal {
 		m.loop.executor.fail(cause)

@@ -67,6 +67,8 @@ type replacement struct {
 	hasVacatedSpan bool
 	vacatedSpan    storage.Span
 	retainedChange retainedSpanChange
+	// isRetainedStateAhead is true if the state of retainedChange.added has writes that the records lack.
+	isRetainedStateAhead bool
 }
 
 // beginReplacement stops replaced, which is replaceable, with reason.
@@ -92,6 +94,7 @@ func (p *replacement) vacateSpan(state *statemachine.State, obsolete position.In
 	isDamaged := p.replaced.state == stateRepairing && p.failureState != stateSuspended
 	if cleared.Keyspace == storage.KeyspaceData && !isDamaged {
 		p.retainedChange.added, cleared.Interval = state.ExportRetainedSpan(), cleared.Interval.Intersect(obsolete)
+		p.isRetainedStateAhead = p.replaced.apply.hasFailed
 	}
 	return cleared
 }
@@ -111,7 +114,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 	}
 	p.executor.spawn(func() {
 		p.config.Hooks.Reach(testhook.BeforeReplace)
-		if err := p.copyOldData(copied, change.Staged); err != nil {
+		if err := p.keepOldData(copied, change.Staged); err != nil {
 			if change.Staged != nil {
 				change.Staged.Discard()
 			}
@@ -156,7 +159,15 @@ func (p *replacement) saveVacatedSpan() {
 	}
 }
 
-func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) error {
+// keepOldData prepares the retained span, and makes the copies for the quarantine.
+func (p *replacement) keepOldData(span storage.Span, staged *storage.Staged) error {
+	if p.isRetainedStateAhead {
+		stored, err := loadStoredReplica(p.config.Engine, p.replaced.group.PartitionID())
+		if err != nil {
+			return fmt.Errorf("load the state of the records to retain: %w", err)
+		}
+		p.retainedChange.added = stored.state.ExportRetainedSpan()
+	}
 	if err := p.copyReplacedSpans(); err != nil {
 		return err
 	}

@@ -228,4 +228,6 @@ func (w *Writer) Abort() {
 	w.reset()
 }
 
-func (w *Writer) reset() { *w = Writer{files: w.files, index: newIndex(), pending: w.pending[:0]} }
+func (w *Writer) reset() {
+	*w = Writer{files: w.files, category: w.category, getReleasableBytes: w.getReleasableBytes, index: newIndex(), pending: w.pending[:0]}
+}
