@@ -11,15 +11,16 @@
 **Tests.** `TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown`. The other tests of `test/timeline/former_voters_test.go` bound the cost.
 
 **Cost.** A partition whose voters are all up now waits if all of these hold: every running node has restarted or lost its lease, so many of its voters have rebooted that the rest are no quorum,
-two or more nodes are down, and the system partition does not serve. An example is a power failure of the site after which two machines stay off, and one is a voter of the system partition.
+at least two nodes and over a fifth of the cluster are down, and the system partition does not serve. An example is a power failure of the site after which two of nine machines stay off, and one is a voter of the system partition.
 All partitions then wait for one of them or for `cluster recover`. Before, only those with a replica on them did. Clusters of three or four nodes are unaffected.
 
 **Still open.** The former voters serve if the directory has lost the moves too:
 
-- Every voter of the system partition is restored, and two nodes are down. Disks that were copied before the successors joined equal those of a whole cluster, so no rule can stop them.
+- Every voter of the system partition, or four fifths of the cluster, are restored, and two nodes are down. Disks that were copied before the successors joined equal those of a whole cluster, so no rule can stop them.
 - No running node had saved any of the moves before it stopped. A node saves its directory within 1.5 s, or 7.5 ms for each partition.
 
 **Rejected.**
 
 - A strict majority of the nodes. Three restored nodes of five are one, and a restored controller removes the down nodes that it takes for empty from the lease membership.
 - The controller alone. After a power failure the system partition needs all five of its voters, so one dead machine could stop every partition.
+- All nodes but one, in a cluster of any size. With 2 of 30 machines off after a power failure, all 120 partitions of `TestRecoveryEndsTheWaitAfterAPowerFailureWithoutALoss` waited, instead of 24.
