@@ -43,6 +43,7 @@ func TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown(t *testing.
 				status, body := c.Send(c.Nodes[c.VoterIDs[0]-1], method, "/v1/kv/key0")
 				require.GreaterOrEqual(c, status, http.StatusServiceUnavailable, body)
 			}
+			require.ElementsMatch(c, c.SpareIDs, c.FetchStatus().AwaitedNodeIDs)
 
 			c.StartNodes(c.SpareIDs...)
 			require.Empty(c, c.GetStatusAfter(time.Minute).Problems)

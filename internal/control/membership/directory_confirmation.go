@@ -1,9 +1,17 @@
 package membership
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
-// maxAbsentDivisor keeps a few machines that stay off after a power failure from stopping a large cluster.
-const maxAbsentDivisor = 5
+const (
+	// maxAbsentDivisor keeps a few machines that stay off after a power failure from stopping a large cluster.
+	maxAbsentDivisor = 5
+	// maxListedNodeCount bounds what each waiting replica adds to a report.
+	maxListedNodeCount = 8
+)
 
 // The restored former voters of a partition agree with each other, and can be enough nodes for a lease. Only another
 // node's directory shows that the partition has moved. Each contact has brought its node's directory, so this node's is
@@ -16,6 +24,11 @@ const maxAbsentDivisor = 5
 // IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
 func (m *Member) IsDirectoryConfirmed() bool { return m.gate.isDirectoryConfirmed(time.Now()) }
 
+// ListUncontactedNodes returns some of the nodes whose answers would confirm the directory. The caller may not modify the result.
+func (m *Member) ListUncontactedNodes() []uint64 {
+	return *cmp.Or(m.renewer.uncontactedNodeIDs.Load(), new([]uint64))
+}
+
 func (g *deliveryGate) isDirectoryConfirmed(now time.Time) bool {
 	return !g.isLeaseExpired(now) && g.hasConfirmation.Load()
 }
@@ -26,17 +39,13 @@ func (r *leaseRenewer) updateConfirmation() {
 	if g.gate.isDirectoryConfirmed(time.Now()) {
 		return
 	}
+	contacts, nodeIDs := g.contacts.copyTimes(), g.relay.ListNodeIDs()
+	absentIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool {
+		return nodeID == g.identity.GetNodeID() || g.isLost(nodeID) || measureElapsed(contacts[nodeID], time.Now()) < leaseDuration
+	})
+	r.uncontactedNodeIDs.Store(new(absentIDs[:min(len(absentIDs), maxListedNodeCount)]))
+	hasEnoughContacts := len(nodeIDs) > 0 && len(absentIDs) <= max(1, len(nodeIDs)/maxAbsentDivisor)
 	hasControllerDirectory := g.reporter.IsReporting() && g.relay.HasControllerVersion()
 	hasConfirmedContact := measureAge(g.confirmedContactTime.Load(), time.Now()) < leaseDuration
-	g.gate.hasConfirmation.Store(hasControllerDirectory || hasConfirmedContact || g.hasContactWithMostNodes())
-}
-
-func (g *gossiper) hasContactWithMostNodes() bool {
-	contacts, nodeIDs, absentCount := g.contacts.copyTimes(), g.relay.ListNodeIDs(), 0
-	for _, nodeID := range nodeIDs {
-		if nodeID != g.identity.GetNodeID() && !g.isLost(nodeID) && measureElapsed(contacts[nodeID], time.Now()) >= leaseDuration {
-			absentCount++
-		}
-	}
-	return len(nodeIDs) > 0 && absentCount <= max(1, len(nodeIDs)/maxAbsentDivisor)
+	g.gate.hasConfirmation.Store(hasEnoughContacts || hasControllerDirectory || hasConfirmedContact)
 }

@@ -52,7 +52,7 @@ func (g *Group) tickFence() {
 		return
 	}
 	g.fence.forgetSilentMembers(g.log.getLastEntryID())
-	g.CheckMembership()
+	g.checkDirectory()
 	g.advanceFence()
 	if !g.isStopped && !g.isRemovalDeferred && g.fence.IsActive() {
 		g.fence.sendProbes()
@@ -60,19 +60,17 @@ func (g *Group) tickFence() {
 	}
 }
 
-// updateDirectoryWait exempts the system partition, which confirms the directory.
-func (g *Group) updateDirectoryWait() {
-	if !g.fence.IsProbing() || g.descriptor.IsSystem() || g.environment.IsDirectoryConfirmed == nil {
-		return
+// checkDirectory observes the directory after its confirmation, so that the fence never passes on an earlier one.
+// The system partition needs no confirmation, since it gives one.
+func (g *Group) checkDirectory() {
+	if g.environment.IsDirectoryConfirmed != nil && !g.descriptor.IsSystem() {
+		g.fence.AwaitsDirectory = !g.environment.IsDirectoryConfirmed()
 	}
-	wasWaiting := g.fence.AwaitsDirectory
-	if g.fence.AwaitsDirectory = !g.environment.IsDirectoryConfirmed(); wasWaiting && !g.fence.AwaitsDirectory && !g.isStopped {
-		g.CheckMembership()
-	}
+	g.CheckMembership()
 }
 
 func (g *Group) advanceFence() {
-	if g.updateDirectoryWait(); g.isStopped || g.isRemovalDeferred {
+	if g.isStopped || g.isRemovalDeferred {
 		return
 	}
 	wasActive := g.fence.IsActive()
@@ -150,7 +148,7 @@ func (g *Group) recordFenceAnswer(replicaID uint64, answer *pb.FenceAnswer) {
 	}
 	g.fence.recordAnswer(replicaID, answer)
 	// After a restore of its peers, only the directory may know that the voters have been replaced.
-	g.CheckMembership()
+	g.checkDirectory()
 	g.advanceFence()
 }
 

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -42,7 +43,15 @@ func (g *Group) listAwaitedNodes() []uint64 {
 	if g.leaderID != raft.None {
 		return nil
 	}
-	return g.fence.listAwaitedNodes(g.descriptor)
+	nodeIDs := g.fence.listAwaitedNodes(g.descriptor)
+	if len(nodeIDs) > 0 || !g.fence.IsProbing() || !g.fence.AwaitsDirectory {
+		return nodeIDs
+	}
+	if nodeIDs = g.environment.ListUncontactedNodes(); len(nodeIDs) > 0 {
+		return nodeIDs
+	}
+	// The node is about to get a lease or a confirmation from the nodes that have answered.
+	return slices.DeleteFunc(g.descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool { return nodeID == g.environment.NodeID })
 }
 
 // IsBehind reports whether the replica is known to lack many committed entries.
@@ -65,8 +74,6 @@ func (g *Group) newNotLeaderError() *pb.Error {
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the only voter has no evidence that its disk is current; see `telwick cluster status`")
 	case g.environment.IsAwaitingMajority != nil && g.environment.IsAwaitingMajority():
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the node has no lease, because it reaches fewer than half of the cluster; see `telwick cluster status`")
-	case g.fence.IsProbing() && g.fence.AwaitsDirectory && len(g.listAwaitedNodes()) == 0:
-		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has rebooted, and the partition may have moved to the nodes that are down; see `telwick cluster status`")
 	case g.fence.IsProbing():
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.listAwaitedNodes())
 	case leader == nil:

@@ -119,7 +119,8 @@ func (c *testCluster) GetSupportedFeatureLevel(uint64) feature.Level { return fe
 
 func (c *testCluster) MayServe() bool { return true }
 
-func (c *testCluster) IsDirectoryConfirmed() bool { return true }
+func (c *testCluster) IsDirectoryConfirmed() bool     { return true }
+func (c *testCluster) ListUncontactedNodes() []uint64 { return nil }
 
 func (c *testCluster) IsEvicted(nodeID uint64) bool {
 	isEvicted, _ := c.lostNodes.Load(nodeID)

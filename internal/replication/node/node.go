@@ -48,6 +48,8 @@ type Cluster interface {
 	IsAwaitingMajority() bool
 	// IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
 	IsDirectoryConfirmed() bool
+	// ListUncontactedNodes returns some of the nodes whose answers would confirm the directory.
+	ListUncontactedNodes() []uint64
 	// ListNodes returns the directory's nodes in order of their IDs.
 	ListNodes() []*pb.NodeRecord
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
