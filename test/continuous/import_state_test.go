@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -116,4 +117,34 @@ func TestResumedMergeChecksOnlyTheStateThatItReads(t *testing.T) {
 	f.recordUncutState(t)
 	f.Run(t, 0, "backup", "merge", f.location, "--output", merged)
 	jobtest.AssertSameRecords(t, f.records, jobtest.ReadState(t, merged))
+}
+
+func TestCheckpointLetsNoOtherImportUndoWritesWithAnOldState(t *testing.T) {
+	t.Parallel()
+	f := startBackupFixture(t)
+	listArguments := func(checkpoint string, flags ...string) []string {
+		return append([]string{"import", f.location, "--checkpoint", checkpoint}, flags...)
+	}
+	refused, interrupted := filepath.Join(t.TempDir(), "checkpoint"), filepath.Join(t.TempDir(), "checkpoint")
+	other := jobtest.StartCluster(t, 3, 1)
+	other.StartUntil(t, func() bool { return jobtest.HasSavedProgress(t, interrupted) }, listArguments(interrupted, "--overwrite", "--max-rate", "100")...).Kill(t)
+	f.SetReadOnly(t)
+	f.Run(t, 3, listArguments(refused, "--overwrite")...)
+	f.Run(t, 0, "cluster", "set", "read-only", "off")
+	time.Sleep(16 * time.Second) // A state is stale after 15 s.
+	newer := jobtest.MakeSmallRecords(len(f.records)+50, "newer")
+	f.PutRecords(t, newer)
+	f.RecordState(t, f.location, f.base)
+
+	forecast := f.Run(t, 0, listArguments(refused, "--delete", "--dry-run")...)
+	assert.Contains(t, forecast.Stdout, "overwrite 2000, leave 0 unchanged, delete 50")
+	assert.Contains(t, forecast.Stderr, "would be refused")
+	for _, mode := range []string{"--delete", "--overwrite"} {
+		assert.Contains(t, f.Run(t, 2, listArguments(refused, mode)...).Stderr, "--allow-stale")
+	}
+	jobtest.AssertSameRecords(t, newer, f.ReadRecords(t))
+
+	other.Run(t, 2, listArguments(interrupted, "--delete")...)
+	other.Run(t, 0, listArguments(interrupted, "--overwrite")...)
+	jobtest.AssertSameRecords(t, f.records, other.ReadRecords(t))
 }

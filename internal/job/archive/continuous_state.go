@@ -290,6 +290,11 @@ func (e *Export) IsStale() bool {
 	return e.IsContinuous() && e.IsFinished() && e.getLag() > maxUsualLag
 }
 
+// LagsBehind reports whether e may lack writes from over maxUsualLag before the end of later. Both are states of one continuous backup.
+func (e *Export) LagsBehind(later *Export) bool {
+	return later.EndTime.Sub(e.GetSyncTime()) > maxUsualLag
+}
+
 func (e *Export) getLag() time.Duration {
 	return findLater(e.state.requestedTime, findEndTime(e.state.newestRounds)).Sub(e.GetSyncTime())
 }

@@ -33,6 +33,8 @@ type importCheckpoint struct {
 	storedCheckpoint
 	file   writejob.CheckpointFile
 	record *writejob.Record
+	// resumed is the content of the file if the run resumes it, or would unless it were a dry run. It is valid until the mode is prepared.
+	resumed storedCheckpoint
 	// formerRecord is nil unless release 0.4.0 gives the job another identity.
 	formerRecord *writejob.Record
 	// destination is set by run.
@@ -48,6 +50,8 @@ type inputIdentity struct {
 	id string
 	// jobID selects the job without --job-id. It is equal for all states of a continuous backup, and for a chain and its merge.
 	jobID string
+	// isGrowing is set for the latest state of a continuous backup, in place of which a checkpoint selects its own.
+	isGrowing bool
 	// describeRecords determines the records that a process reads, which resumes state unless that is nil.
 	// All processes of a named job must agree on it.
 	describeRecords func(state *importState) string
@@ -78,10 +82,15 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input i
 	if !options.Segment.IsWhole() {
 		c.Job += " in segment " + options.Segment.String()
 	}
-	c.file = writejob.CheckpointFile{Path: chooseCheckpointPath(start.ClusterID+c.Job, options), Identities: options.Identities}
+	if !options.DryRun || input.isGrowing {
+		c.file = writejob.CheckpointFile{Path: chooseCheckpointPath(start.ClusterID+c.Job, options), Identities: options.Identities}
+	}
 	stored, err := readStoredCheckpoint(&c.file, &c.Checkpoint, scan, options)
 	if err != nil {
-		return nil, err
+		if err := options.applyRefusal(err); err != nil {
+			return nil, err
+		}
+		stored = storedCheckpoint{}
 	}
 	if stored.HasSeenRestore {
 		c.record.ReportRestore()
@@ -96,9 +105,11 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input i
 	case isObsolete || c.record.IsObsolete(stored.Generation):
 		job.PrintNotice(options.Progress, "ignoring %s, since this import has finished or started again after it was saved", c.file.Path)
 		identity, err = inspectJob(ctx, input, storedCheckpoint{}, options)
+	case options.DryRun:
+		c.resumed = stored
 	default:
 		job.PrintNotice(options.Progress, "resuming from %s", c.file.Path)
-		c.storedCheckpoint = stored
+		c.storedCheckpoint, c.resumed = stored, stored
 	}
 	c.Identity = identity
 	return c, err
@@ -106,9 +117,7 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input i
 
 // chooseCheckpointPath returns "" if the import has no checkpoint. description determines the default.
 func chooseCheckpointPath(description string, options ImportOptions) string {
-	if options.DryRun {
-		return ""
-	} else if options.CheckpointPath != "" {
+	if options.CheckpointPath != "" {
 		return options.CheckpointPath
 	}
 	directory, err := job.PrepareCacheDirectory()
@@ -136,7 +145,7 @@ func readStoredCheckpoint(file *writejob.CheckpointFile, expected *writejob.Chec
 }
 
 // getCompleted returns the positions that the checkpoint lets a run skip.
-func (c *importCheckpoint) getCompleted() *position.Set {
+func (c *storedCheckpoint) getCompleted() *position.Set {
 	return position.NewSet(c.Scan.Unread...).Complement(c.Scan.Interval)
 }
 

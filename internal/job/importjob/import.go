@@ -38,7 +38,7 @@ type ImportOptions struct {
 	AllowStale bool
 	// AllowInconsistent accepts a state of a continuous backup that is not a cut.
 	AllowInconsistent bool
-	// DryRun only compares the records with the cluster. It neither reads nor writes a checkpoint.
+	// DryRun only compares the records with the cluster. It writes no checkpoint, and takes only the state of a continuous backup from one.
 	DryRun  bool
 	Workers int
 	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.

@@ -86,7 +86,7 @@ func identifyExport(export *archive.Export) inputIdentity {
 		return inputIdentity{id: exportID, jobID: backupID, describeRecords: func(*importState) string { return exportID }}
 	}
 	// The backup may grow between the starts of two segments, whose states together would be one that never existed.
-	input := inputIdentity{id: exportID, jobID: backupID, describeRecords: func(state *importState) string {
+	input := inputIdentity{id: exportID, jobID: backupID, isGrowing: export.GetRequestedTime().IsZero(), describeRecords: func(state *importState) string {
 		if state == nil || state.Rounds == nil {
 			state = new(importState)
 			state.selectState(export)

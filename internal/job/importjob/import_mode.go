@@ -82,11 +82,14 @@ func (r *restorer) prepareMode(ctx context.Context) error {
 
 // resolveState keeps an import of a continuous backup at the state with which it began, and refuses that state unless it is a cut.
 func (r *restorer) resolveState(ctx context.Context) (err error) {
-	if state := r.checkpoint.Import; r.export.IsContinuous() && state != nil && state.Rounds != nil {
-		if r.export, err = r.export.AtSequences(ctx, state.Rounds); err != nil {
+	if latest, state := r.export, r.checkpoint.resumed.Import; latest.IsContinuous() && state != nil && state.Rounds != nil {
+		if r.export, err = latest.AtSequences(ctx, state.Rounds); err != nil {
 			return err
 		}
 		job.PrintNotice(r.options.Progress, "as in the interrupted import, %s", r.export.DescribeState())
+		if err := r.options.applyRefusal(r.checkResumedState(latest)); err != nil {
+			return err
+		}
 	} else if r.options.latestStateErr != nil {
 		return r.options.latestStateErr
 	}
@@ -120,11 +123,26 @@ func (r *restorer) getReadInterval() position.Interval {
 
 // checkStateIsCurrent refuses a mode that would undo writes which precede the requested time, and which the state lacks.
 func (r *restorer) checkStateIsCurrent() error {
-	if mode := r.options.Mode; !r.export.IsStale() || r.options.AllowStale || (mode != ImportOverwrite && mode != ImportDelete) {
+	if !r.export.IsStale() || !r.needsCurrentState() {
 		return nil
 	}
 	return job.NewInputError("the state may lack every write since %s, and --%s would undo those too: choose another backup or --at, or pass --allow-stale",
 		archive.FormatTime(r.export.GetSyncTime()), r.options.Mode)
+}
+
+func (r *restorer) needsCurrentState() bool {
+	return !r.options.AllowStale && (r.options.Mode == ImportOverwrite || r.options.Mode == ImportDelete)
+}
+
+// checkResumedState refuses a state that has become stale, unless the run continues work that an earlier one has begun in the same mode.
+func (r *restorer) checkResumedState(latest *archive.Export) error {
+	resumed := r.checkpoint.resumed
+	isContinued := resumed.Import.Mode == r.options.Mode && len(resumed.getCompleted().Intervals()) > 0
+	if isContinued || !r.needsCurrentState() || !latest.GetRequestedTime().IsZero() || !r.export.LagsBehind(latest) {
+		return nil
+	}
+	return job.NewInputError("the checkpoint %s selects a state that lacks every write since %s, and --%s would undo those: "+
+		"remove the checkpoint to import the latest state, or pass --allow-stale", r.checkpoint.file.Path, archive.FormatTime(r.export.GetSyncTime()), r.options.Mode)
 }
 
 // checkSelectionIsEmpty refuses a cluster that has a selected key in any segment, unless the job has been admitted.

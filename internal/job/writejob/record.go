@@ -138,11 +138,11 @@ func (r *Record) Inspect(ctx context.Context) (err error) {
 // its segment. That restore may have erased the finish of another segment, so Finish then requires that each has run since.
 func (r *Record) ReportRestore() { r.hasSeenLoss.Store(true) }
 
-// preview sends the state, the takeover and the limit of change. A dry run of a job without an ID needs no system partition.
+// preview sends the state, the takeover and the limit of change. A dry run without an ID or a checkpoint needs no system partition.
 func (r *Record) preview(ctx context.Context, change *pb.JobUpdate) (*pb.JobStatus, error) {
 	if r.levelErr != nil && !r.hasRefused {
 		return nil, job.NewInputError("%v", r.levelErr)
-	} else if r.hasRefused || (r.options.IsDryRun && r.options.JobID == "") {
+	} else if r.hasRefused || (r.options.IsDryRun && r.options.JobID == "" && r.takeover.GetCheckpointGeneration() == 0) {
 		return nil, nil
 	}
 	if err := r.updateLock.LockContext(ctx); err != nil {
