@@ -1,6 +1,7 @@
 package jobrecovery
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/writejob"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/recoverytest"
 )
@@ -111,4 +113,24 @@ func TestFaultWithoutALossRepeatsNoSegment(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The heads of 100,000 partitions exceed the limit of a value and of a write.
+func TestRecordKeepsLargeHeadsAcrossARestart(t *testing.T) {
+	recoverytest.Run(t, 3, func(c *recoveryCluster) {
+		packedHeads := bytes.Repeat([]byte("head"), 100_000*30/4)
+		finishSegment := func(index uint32) *pb.JobStatus {
+			store := c.NewJobClient()
+			defer store.Close()
+			status, err := store.UpdateJob(c.Context(), &pb.JobUpdate{
+				Identity: &pb.JobIdentity{Id: "job", IsNamed: true, SegmentCount: 2}, SegmentIndex: index, Sequence: 1, DeletionLimit: new(int64(0)),
+				Takeover: &pb.JobTakeover{}, State: &pb.SegmentState{IsFinished: true}, VerifiesSegments: true, PackedHeads: packedHeads,
+			})
+			require.NoError(c, err)
+			return status
+		}
+		require.True(c, finishSegment(0).Segment.State.IsFinished)
+		grantFaults["restart of every node"](c)
+		require.True(c, bytes.Equal(packedHeads, finishSegment(1).SegmentHeads[0]))
+	})
 }

@@ -15,12 +15,14 @@ import (
 	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
 )
 
-// checkStoppedImport withholds the write of an import, lets stop end that import, and delivers the write after a newer put.
+// deliverWriteOfStoppedImport withholds the write of an import, lets stop end that import, and delivers the write after a newer put.
 // With withholdsAll, no later request of the import arrives in time either. stop gets the signal, the kill and the wait for the exit.
-func checkStoppedImport(t *testing.T, withholdsAll bool, stop func(interrupt, kill, waitForExit func())) {
+// It returns an error if the write applies.
+func deliverWriteOfStoppedImport(t *testing.T, withholdsAll bool, stop func(interrupt, kill, waitForExit func())) (violation error) {
 	runImport := prepareTextImport(t)
 	recoverytest.Run(t, 3, func(c *recoveryCluster) {
 		var hasWithheld atomic.Bool
@@ -39,31 +41,39 @@ func checkStoppedImport(t *testing.T, withholdsAll bool, stop func(interrupt, ki
 		stop(cancel, func() { require.NoError(c, store.Close()) }, func() { require.Error(c, <-result) })
 		c.replaceValues([]string{"key"}, "newest")
 		network.deliverRequests(c.T)
-		require.NoError(c, findLateImportWrite(c.T, c.Store))
+		violation = findLateImportWrite(c.T, c.Store)
 	})
+	return violation
 }
 
 func TestNoWriteOfAnInterruptedImportAppliesAfterItsExit(t *testing.T) {
 	for _, isCutOff := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut off: ", isCutOff), func(t *testing.T) {
-			checkStoppedImport(t, isCutOff, func(interrupt, kill, waitForExit func()) {
+			require.NoError(t, deliverWriteOfStoppedImport(t, isCutOff, func(interrupt, kill, waitForExit func()) {
 				startTime := time.Now()
 				interrupt()
 				waitForExit()
 				require.Equal(t, isCutOff, time.Since(startTime) > pb.GrantLifetime/2, "only an import that cannot revoke its grant waits for the expiry")
 				require.Less(t, time.Since(startTime), pb.GrantLifetime+time.Second)
 				kill()
-			})
+			}))
 		})
 	}
 }
 
 func TestNoWriteOfAKilledImportAppliesAfterItsGrantHasExpired(t *testing.T) {
-	checkStoppedImport(t, true, func(_, kill, waitForExit func()) {
+	require.NoError(t, deliverWriteOfStoppedImport(t, true, func(_, kill, waitForExit func()) {
 		kill()
 		waitForExit()
 		time.Sleep(pb.GrantLifetime)
-	})
+	}))
+}
+
+func TestNoWriteOfAKilledImportAppliesBeforeItsGrantHasExpired(t *testing.T) {
+	knownissue.ExpectFailure(t, deliverWriteOfStoppedImport(t, true, func(_, kill, waitForExit func()) {
+		kill()
+		waitForExit()
+	}))
 }
 
 // A partition records no refusal, so nothing but the revocation refuses the first attempt once the hold is removed.

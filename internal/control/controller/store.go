@@ -96,7 +96,9 @@ func writeMutations(ctx context.Context, config Config, mutations []*pb.Mutation
 	for len(mutations) > 0 {
 		count, size := 0, 0
 		for ; count < min(len(mutations), limits.MaxBatchMutations) && size < limits.MaxWriteRequestSize/2; count++ {
-			size += len(mutations[count].Key) + len(mutations[count].Value)
+			if size += len(mutations[count].Key) + len(mutations[count].Value); count > 0 && size > limits.MaxWriteRequestSize {
+				break // A large record of a job follows the heads of its segments.
+			}
 		}
 		if err := config.Store.WriteSystem(ctx, config.Term, mutations[:count]); err != nil {
 			return err

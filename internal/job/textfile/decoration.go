@@ -17,7 +17,7 @@ func (t *table) mayHaveDecoration() bool { return !t.layout.isTyped && !t.dialec
 func (t *table) isRuleRow(cellCount int) bool {
 	return t.mayHaveDecoration() && cellCount > 0 && !slices.ContainsFunc(t.cells[:cellCount], func(content string) bool {
 		content = strings.TrimSpace(content)
-		return len(content) < 2 || strings.TrimLeft(content, "-=") != ""
+		return len(content) < 2 || (content[0] != '-' && content[0] != '=') || strings.TrimLeft(content, "-=") != ""
 	})
 }
 
