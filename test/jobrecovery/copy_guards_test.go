@@ -93,10 +93,10 @@ func TestReversedCopyIsRefusedAfterAnOutageOfItsSource(t *testing.T) {
 		options.Overwrite = true
 		_, err := from.GetClusterID(c.Context())
 		require.NoError(c, err)
-		c.StopNodes(2, 3)
+		c.CutOffNodes(2, 3)
 		result := startInBackground(func() error { return copyBetween(c.Context(), from, c.source.NewJobClient(), options) })
 		time.Sleep(30 * time.Second)
-		c.StartNodes(2, 3)
+		c.Network.Heal()
 		require.ErrorContains(c, <-result, "is copying the destination to the source")
 		require.Equal(c, "new", c.source.readValues()["key"])
 	})

@@ -1,11 +1,12 @@
 package jobrecovery
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"maps"
-	"os"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/recoverytest"
 )
@@ -137,31 +139,47 @@ func TestRefusedWriteToTheSourceFailsNoCutOver(t *testing.T) {
 	})
 }
 
+// checkedNetwork fails each write for which checkWrite returns an error.
+type checkedNetwork struct {
+	wire.DialNetwork
+	checkWrite func() error
+}
+
+type checkedConnection struct {
+	net.Conn
+	checkWrite func() error
+}
+
+func (n checkedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.DialNetwork.Dial(ctx, address)
+	return checkedConnection{conn, n.checkWrite}, err
+}
+
+func (c checkedConnection) Write(data []byte) (int, error) {
+	if err := c.checkWrite(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
 func TestCutOverThatTheSourceDoesNotConfirmLeavesTheDestinationLocked(t *testing.T) {
 	runWithEmptyDestination(t, func(c *copyFixture) {
 		c.source.ApplySetting("read-only", "on")
-		unlockedCount := 0
-		for writeCount := 0; ; writeCount++ {
-			options := c.newCopyOptions("", true)
-			source, network := c.source.newStallingClient()
-			network.stallAfter(writeCount)
-			result := startInBackground(func() error { return copyBetween(c.Context(), source, c.NewJobClient(), options) })
-			if !network.waitForStall(c.T, result) {
-				break
+		var hasReleased atomic.Bool
+		source := c.source.NewJobClientOn(checkedNetwork{c.source.Network.StartHost("copy"), func() error {
+			if !hasReleased.Load() && c.countLocksByState()[pb.LockState_LOCK_STATE_FINISHED] == 0 {
+				return nil
 			}
-			time.Sleep(time.Second)
-			checkpoint, _ := os.ReadFile(options.CheckpointPath) // A process that has not started leaves none.
-			hasStarted := bytes.Contains(checkpoint, []byte("copy_id"))
-			if hasStarted && c.countLocksByState()[pb.LockState_LOCK_STATE_HELD] == 0 {
-				unlockedCount++
-			}
-			require.NoError(c, source.Close())
-			require.Error(c, <-result)
-			if hasStarted {
-				require.Zero(c, c.countLocksByState()[pb.LockState_LOCK_STATE_FINISHED], "after %d writes", writeCount)
-			}
-			require.NoError(c, c.runCopy(options))
-		}
-		require.NotZero(c, unlockedCount)
+			hasReleased.Store(true)
+			return net.ErrClosed
+		}})
+		options := c.newCopyOptions("", true)
+		result := startInBackground(func() error { return copyBetween(c.Context(), source, c.NewJobClient(), options) })
+		c.WaitUntil("the lock is released", hasReleased.Load)
+		require.NoError(c, source.Close())
+		require.ErrorIs(c, <-result, kvclient.ErrClosed)
+		require.Equal(c, "locked", c.checkLockedOrComplete(c.source.readValues()))
+		require.NoError(c, c.runCopy(options))
+		require.Equal(c, "complete", c.checkLockedOrComplete(c.source.readValues()))
 	})
 }

@@ -38,6 +38,8 @@ type copyRun struct {
 	saveLock chanlock.Lock
 	// hasLostDeletions is true from a loss of the destination's writes until the record counts from zero.
 	hasLostDeletions bool
+	// isReleaseUnconfirmed is true from a failed check of a cut-over that has released the lock until undoRelease.
+	isReleaseUnconfirmed bool
 }
 
 // run leaves the destination locked if it fails before the record has its finish.
@@ -55,6 +57,9 @@ func (r *copyRun) run(ctx context.Context) error {
 		}
 		if saveErr != nil {
 			return saveErr
+		}
+		if r.isReleaseUnconfirmed {
+			r.isReleaseUnconfirmed, err = false, errors.Join(err, r.undoRelease(ctx))
 		}
 		if errors.Is(err, kvclient.ErrPermissionDenied) || errors.Is(err, kvclient.ErrConditionFailed) || errors.Is(err, writejob.ErrForgotten) {
 			err = cmp.Or(r.checkDestination(ctx), err) // It finds out why the destination has refused a request.
@@ -269,13 +274,15 @@ func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
 		return err
 	}
 	if err := r.confirmCutOver(ctx, cutOver); err != nil {
-		return errors.Join(err, r.undoRelease(ctx))
+		r.isReleaseUnconfirmed = true
+		return err
 	}
 	job.PrintNotice(r.options.Progress, "the source is read-only, and the destination has all of its writes")
 	return nil
 }
 
 // undoRelease locks the destination again after a cut-over that could not be confirmed. It needs no answer from the source.
+// Like every takeover, it must not run beside a save of the checkpoint.
 func (r *copyRun) undoRelease(ctx context.Context) error {
 	locks, err := r.lock.check(ctx)
 	if err != nil || slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.State == pb.LockState_LOCK_STATE_MODIFIED }) {
