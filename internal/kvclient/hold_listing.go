@@ -23,6 +23,8 @@ type HoldQuery struct {
 	Cut string
 	// IsNeeded, unless it is nil, selects the partitions to ask. The pages then have gaps.
 	IsNeeded func(position.Interval) bool
+	// IsObserved passes the watermark of each page to the WatermarkObserver, for a job that acts on the holds before its next check. It excludes Cut.
+	IsObserved bool
 
 	isSummary bool
 }
@@ -89,8 +91,9 @@ func (c *Client) SummarizeHolds(ctx context.Context, query HoldQuery) (summary h
 }
 
 // SummarizeEnforcedHolds is SummarizeHolds, but counts a prefix hold in each partition that enforces it. So a split can change the result.
+// Its pages reach the WatermarkObserver.
 func (c *Client) SummarizeEnforcedHolds(ctx context.Context, interval position.Interval) (summary hold.Summary, err error) {
-	for page, err := range c.ListHoldPages(ctx, HoldQuery{Interval: interval, isSummary: true}) {
+	for page, err := range c.ListHoldPages(ctx, HoldQuery{Interval: interval, IsObserved: true, isSummary: true}) {
 		if err != nil {
 			return hold.Summary{}, err
 		}
@@ -174,7 +177,7 @@ func (c *Client) fetchHoldPage(ctx context.Context, query HoldQuery, part positi
 		e.routeToPins(ctx, request.CutId, part.Start)
 	}
 	response, err := e.run(ctx)
-	if err == nil && query.Cut == "" {
+	if err == nil && query.IsObserved {
 		err = c.observeWatermark(e.watermark)
 	}
 	if err != nil {

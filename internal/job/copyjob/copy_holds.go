@@ -36,7 +36,7 @@ type holdCopier struct {
 func (c *copier) newHoldCopier() *holdCopier {
 	return &holdCopier{
 		source: c.source, destination: c.reconciler.Writer.Cluster, prepareWrite: c.reconciler.PrepareWrite,
-		query: kvclient.HoldQuery{Interval: c.options.Segment.Interval()}, sourceID: hold.ComputeSourceID(c.scan.Checkpoint.ClusterID),
+		query: kvclient.HoldQuery{Interval: c.options.Segment.Interval(), IsObserved: true}, sourceID: hold.ComputeSourceID(c.scan.Checkpoint.ClusterID),
 		renewsHolds: c.renewsHolds, notices: c.options.Progress,
 	}
 }
