@@ -29,7 +29,8 @@ func GetError(ctx context.Context) error {
 		return nil
 	}
 	cause := context.Cause(ctx)
-	if _, isInterruption := cause.(*interruptedError); isInterruption || errors.Is(ctx.Err(), cause) { //nolint:errorlint // A wrapper can add a result.
+	// A context that was cancelled with the error of an expired one reports that deadline.
+	if _, isInterruption := cause.(*interruptedError); isInterruption || cause == context.DeadlineExceeded || errors.Is(ctx.Err(), cause) { //nolint:errorlint // A wrapper can add a result.
 		return cause
 	}
 	if errors.Is(cause, ctx.Err()) {

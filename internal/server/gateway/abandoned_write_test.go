@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/interruption"
 )
 
 func TestOnlyAWriteWithALeaseOutlastsItsCaller(t *testing.T) {
@@ -20,5 +22,17 @@ func TestOnlyAWriteWithALeaseOutlastsItsCaller(t *testing.T) {
 			require.Equal(t, expected, time.Since(cancelTime))
 			release()
 		}
+	})
+}
+
+func TestExtendedWriteReportsTheDeadlineOfItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		callerContext, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		ctx, release := extendWriteContext(callerContext, maxUnleasedSize+1)
+		defer release()
+		<-ctx.Done()
+		require.ErrorIs(t, interruption.GetError(ctx), context.DeadlineExceeded)
+		require.NotErrorIs(t, interruption.GetError(ctx), context.Canceled)
 	})
 }
