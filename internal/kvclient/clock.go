@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -36,11 +35,8 @@ func (c Clock) ToLocal(t time.Time) time.Time { return time.Now().Add(t.Sub(c.No
 // GetOffset returns how far the cluster's clock was ahead of the local one.
 func (c Clock) GetOffset() time.Duration { return c.offset }
 
-// FetchClock needs only one node. Below feature level 2, it returns the local clock. The client must be connected.
+// FetchClock needs only one node. The client must be connected.
 func (c *Client) FetchClock(ctx context.Context) (Clock, error) {
-	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level2 {
-		return Clock{localTime: time.Now()}, nil
-	}
 	for state := c.newRetryState(); ; {
 		if err := c.checkInterruption(ctx, &state); err != nil {
 			return Clock{}, err
@@ -50,9 +46,8 @@ func (c *Client) FetchClock(ctx context.Context) (Clock, error) {
 			return Clock{localTime: time.Now(), offset: offset}, nil
 		}
 		state.lastErr = err
-		// A restore of every disk can lower the level.
-		if err := c.checkCutsAreSupported(ctx); errors.Is(err, ErrCutsUnsupported) {
-			return Clock{localTime: time.Now()}, nil
+		if err := c.requireLevel2(ctx, "reading the cluster's clock", ErrInvalidArgument); err != nil {
+			return Clock{}, err
 		}
 		c.refreshDirectory()
 		_ = wakeup.Sleep(ctx, min(state.backoff.NextDelay(c.budget, err), time.Until(state.deadline))) // The loop checks the context.

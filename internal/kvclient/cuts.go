@@ -178,10 +178,10 @@ func ignoreLostCut(err error) error {
 	return err
 }
 
-// ListCuts returns the cuts, oldest first. A cluster below feature level 2 has none.
+// ListCuts returns the cuts, oldest first.
 func (c *Client) ListCuts(ctx context.Context) ([]Cut, error) {
 	list, err := callForCut(ctx, c, wire.MethodListCuts, &pb.Empty{}, nil)
-	if err != nil && !errors.Is(err, ErrCutsUnsupported) {
+	if err != nil {
 		return nil, err
 	}
 	cuts := make([]Cut, len(list.GetCuts()))

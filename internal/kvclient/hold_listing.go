@@ -3,7 +3,6 @@ package kvclient
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +13,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// HoldQuery selects legal holds. A cluster below feature level 2 has none.
+// HoldQuery selects legal holds.
 type HoldQuery struct {
 	Interval position.Interval
 	// Case, unless it is empty, selects the holds of that case.
@@ -106,11 +105,7 @@ func (c *Client) SummarizeEnforcedHolds(ctx context.Context, interval position.I
 // ListHoldPages yields consecutive pages that cover query.Interval. It ends after an error.
 func (c *Client) ListHoldPages(ctx context.Context, query HoldQuery) iter.Seq2[HoldPage, error] {
 	return func(yield func(HoldPage, error) bool) {
-		switch err := c.CheckHoldsAreSupported(ctx); {
-		case errors.Is(err, ErrHoldsUnsupported):
-			yield(HoldPage{Interval: query.Interval}, nil)
-			return
-		case err != nil:
+		if err := c.CheckHoldsAreSupported(ctx); err != nil {
 			yield(HoldPage{}, err)
 			return
 		}

@@ -209,8 +209,7 @@ func TestClusterBelowLevel2HasNoCuts(t *testing.T) {
 		require.ErrorIs(t, err, kvclient.ErrCutsUnsupported)
 		_, err = scanValues(t.Context(), c.Store, kvclient.ScanOptions{Cut: "0123456789abcdef"})
 		require.ErrorIs(t, err, kvclient.ErrCutsUnsupported)
-		listed, err := c.Store.ListCuts(t.Context())
-		require.NoError(t, err)
-		require.Empty(t, listed)
+		_, err = c.Store.ListCuts(t.Context())
+		require.ErrorIs(t, err, kvclient.ErrCutsUnsupported)
 	})
 }
