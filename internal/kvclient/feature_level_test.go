@@ -7,16 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
-
-func (m *mockCluster) publishLevel2() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.published.FeatureLevels = &pb.FeatureLevels{Required: uint32(feature.Level2), Active: uint32(feature.Level2)}
-}
 
 // callLevel2Reads returns the error of each read that needs feature level 2.
 func callLevel2Reads(ctx context.Context, c *kvclient.Client) map[string]error {
