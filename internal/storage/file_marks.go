@@ -47,9 +47,16 @@ func (b *Batch) MarkFiles(partitionID uint64, marks *FileMarks, minWriteCount, w
 		return false
 	}
 	*marks = append(*marks, fileMark{number, writeCount}).thin(minWriteCount)
-	encoded, _ := binary.Append(nil, binary.LittleEndian, []fileMark(*marks)) // The size is fixed.
-	b.SetMetadata(partitionID, fileMarksName, encoded)
+	marks.Store(func(name string, value []byte) { b.SetMetadata(partitionID, name, value) })
 	return true
+}
+
+// Store adds the marks, unless there are none, to the metadata of a partition.
+func (m FileMarks) Store(setMetadata func(name string, value []byte)) {
+	if len(m) > 0 {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, []fileMark(m)) // The size is fixed.
+		setMetadata(fileMarksName, encoded)
+	}
 }
 
 // thin leaves a logarithmic number of marks. A file's bound stays at least half as many writes old as the file, or else at most minWriteCount.

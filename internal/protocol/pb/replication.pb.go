@@ -642,10 +642,12 @@ type RetainedSpan struct {
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// That of the replica that last owned the records, with every request evicted.
 	State *ReplicaState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// The records differed from those of the other replicas. No recovery continues from them, and they are quarantined before they are deleted.
-	IsDifferent   bool `protobuf:"varint,50,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The records differed from those of the other replicas, or are damaged. No recovery continues from them, and they are quarantined before they are deleted.
+	IsDifferent bool `protobuf:"varint,50,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
+	// State.HashLastWrites before the eviction. Unless it is empty, the readable records are right even with is_different, and serve patches.
+	LastWriteHashes []uint64 `protobuf:"fixed64,160,rep,packed,name=last_write_hashes,json=lastWriteHashes,proto3" json:"last_write_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetainedSpan) Reset() {
@@ -704,6 +706,13 @@ func (x *RetainedSpan) GetIsDifferent() bool {
 		return x.IsDifferent
 	}
 	return false
+}
+
+func (x *RetainedSpan) GetLastWriteHashes() []uint64 {
+	if x != nil {
+		return x.LastWriteHashes
+	}
+	return nil
 }
 
 // RetainedSpans holds disjoint spans.
@@ -1802,12 +1811,13 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\x12 \n" +
 	"\vhold_chunks\x18\x8c\x01 \x03(\fR\n" +
 	"holdChunks\x12@\n" +
-	"\fshared_table\x18i \x01(\v2\x1d.telwick.internal.SharedTableR\vsharedTable\"\x8f\x01\n" +
+	"\fshared_table\x18i \x01(\v2\x1d.telwick.internal.SharedTableR\vsharedTable\"\xbc\x01\n" +
 	"\fRetainedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
 	"\x05state\x18\x03 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\x12!\n" +
-	"\fis_different\x182 \x01(\bR\visDifferent\"E\n" +
+	"\fis_different\x182 \x01(\bR\visDifferent\x12+\n" +
+	"\x11last_write_hashes\x18\xa0\x01 \x03(\x06R\x0flastWriteHashes\"E\n" +
 	"\rRetainedSpans\x124\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1e.telwick.internal.RetainedSpanR\x05spans\"F\n" +
 	"\fSplitEntries\x126\n" +

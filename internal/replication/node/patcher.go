@@ -135,22 +135,8 @@ func (p *patcher) readPatch(ctx context.Context, request *pb.PatchRequest) (*pb.
 	if err != nil || interval.IsEmpty() {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the interval of the patch is empty or invalid: %v", err)
 	}
-	r := queryLoop(p.executor, func(l *loop) *replica { return l.replicas.find(request.PartitionId) })
-	if r == nil {
-		return nil, p.routes.newMissingError(request.PartitionId)
-	}
-	var view *storage.View
 	response := &pb.PatchResponse{}
-	err = p.waitForWrites(ctx, r, request.MinWriteCount, func(state *statemachine.State) (err error) {
-		span := state.Span()
-		if !span.Interval.Contains(interval.Start) {
-			return statemachine.ErrNotOwner
-		}
-		span.Interval = span.Interval.Intersect(interval)
-		response.WriteCount, response.LastWriteHashes = state.CountWrites(), state.HashLastWrites()
-		view, err = p.config.Engine.OpenView(span)
-		return err
-	})
+	view, err := p.openPatchView(ctx, request, interval, response)
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +144,48 @@ func (p *patcher) readPatch(ctx context.Context, request *pb.PatchRequest) (*pb.
 	patch, err := view.ReadPatch(ctx)
 	response.Start, response.End, response.Rows = patch.Interval.Start.Encode(), patch.Interval.End.Encode(), patch.Rows
 	return response, err
+}
+
+// openPatchView describes the view's writes in response. It finds data by position, since this node may have missed the split that made the partition.
+func (p *patcher) openPatchView(ctx context.Context, request *pb.PatchRequest, interval position.Interval, response *pb.PatchResponse) (view *storage.View, err error) {
+	r := queryLoop(p.executor, func(l *loop) *replica {
+		start := storage.Span{Keyspace: storage.KeyspaceData, Interval: position.Interval{Start: interval.Start, End: interval.Start.Successor()}}
+		if own := l.replicas.find(request.PartitionId); own != nil || request.PartitionId == pb.SystemPartitionID {
+			return own
+		}
+		return l.replicas.findOverlap(request.PartitionId, start)
+	})
+	if r == nil {
+		return p.openRetainedView(request, interval, response)
+	}
+	err = p.waitForWrites(ctx, r, request.MinWriteCount, func(state *statemachine.State) (err error) {
+		span := state.Span()
+		if !span.Interval.Contains(interval.Start) {
+			return statemachine.ErrNotOwner
+		}
+		span.Interval = span.Interval.Intersect(interval)
+		response.WriteCount, response.LastWriteHashes = state.CountWrites(), state.HashLastWrites()
+		if len(response.LastWriteHashes) == 0 && state.Descriptor().PartitionId != request.PartitionId {
+			return statemachine.ErrNotOwner // Nothing would show that the two histories are one.
+		}
+		view, err = p.config.Engine.OpenView(span)
+		return err
+	})
+	return view, err
+}
+
+func (p *patcher) openRetainedView(request *pb.PatchRequest, interval position.Interval, response *pb.PatchResponse) (view *storage.View, err error) {
+	err = p.routes.newMissingError(request.PartitionId)
+	if request.PartitionId == pb.SystemPartitionID {
+		return nil, err
+	}
+	p.retained.useSpan(interval.Start, func(span *pb.RetainedSpan) {
+		response.WriteCount, response.LastWriteHashes = span.State.GetApplied().GetEvictedCount(), span.LastWriteHashes
+		if len(span.LastWriteHashes) > 0 && response.WriteCount >= request.MinWriteCount {
+			view, err = p.config.Engine.OpenView(storage.Span{Keyspace: storage.KeyspaceData, Interval: span.Interval().Intersect(interval)})
+		}
+	})
+	return view, err
 }
 
 var (

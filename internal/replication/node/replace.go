@@ -90,12 +90,20 @@ func (p *replacement) vacateSpan(state *statemachine.State, obsolete position.In
 	p.vacated.add(p.replaced.group)
 	p.hasVacatedSpan, p.vacatedSpan = true, state.Span()
 	cleared := state.Span()
-	// Damaged records are quarantined instead.
 	isDamaged := p.replaced.state == stateRepairing && p.failureState != stateSuspended
-	if cleared.Keyspace == storage.KeyspaceData && !isDamaged {
-		p.retainedChange.added, cleared.Interval = state.ExportRetainedSpan(), cleared.Interval.Intersect(obsolete)
-		p.isRetainedStateAhead = p.replaced.apply.hasFailed
+	switch storedState := p.replaced.damage.storedState; {
+	case cleared.Keyspace != storage.KeyspaceData:
+		return cleared
+	case !isDamaged:
+		p.retainedChange.added, p.isRetainedStateAhead = exportPatchSource(state), p.replaced.apply.hasFailed
+	case p.failureState == stateCorrupt && storedState != nil && !obsolete.IsEmpty():
+		// The whole span is quarantined too. The right sides stay only for their peers, which may have other damage.
+		p.retainedChange.added, p.copiesWholeSpan = exportPatchSource(storedState), true
+		p.retainedChange.added.IsDifferent = true
+	default: // The records are only quarantined.
+		return cleared
 	}
+	cleared.Interval = cleared.Interval.Intersect(obsolete)
 	return cleared
 }
 
@@ -166,7 +174,7 @@ func (p *replacement) keepOldData(span storage.Span, staged *storage.Staged) err
 		if err != nil {
 			return fmt.Errorf("load the state of the records to retain: %w", err)
 		}
-		p.retainedChange.added = stored.state.ExportRetainedSpan()
+		p.retainedChange.added = exportPatchSource(stored.state)
 	}
 	if err := p.copyReplacedSpans(); err != nil {
 		return err

@@ -26,7 +26,7 @@ const (
 var errNotRetained = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the node no longer retains the records of the interval")
 
 // retainedSpanStore holds the records that a replica gave up without applying the splits in its span.
-// The node may still be a voter of their right sides, and have the last copy. It also holds those of the replicas that a recovery has replaced. No request reads them.
+// The node may still be a voter of their right sides, and have the last copy. It also holds those of the replicas that a recovery has replaced. Only a patch reads them.
 // They stay until a snapshot replaces them, a recovery continues from them, or a route lacks the replica and a later one answers.
 //
 // Invariant: no retained span overlaps a stored replica. The store is thread-safe.
@@ -50,6 +50,24 @@ type retainedSpanChange struct {
 // listSpans returns an immutable slice.
 func (s *retainedSpanStore) listSpans() []*pb.RetainedSpan { return s.current.Load().GetSpans() }
 
+// exportPatchSource is State.ExportRetainedSpan for records that are right wherever they are readable.
+func exportPatchSource(state *statemachine.State) *pb.RetainedSpan {
+	span := state.ExportRetainedSpan()
+	span.LastWriteHashes = state.HashLastWrites()
+	return span
+}
+
+// useSpan calls use with the retained span at p, if there is one. The store holds its records until use returns.
+func (s *retainedSpanStore) useSpan(p position.Position, use func(*pb.RetainedSpan)) {
+	s.changeLock.Lock()
+	defer s.changeLock.Unlock()
+	for _, span := range s.listSpans() {
+		if span.Interval().Contains(p) {
+			use(span)
+		}
+	}
+}
+
 func collectIntervals(spans []*pb.RetainedSpan) *position.Set {
 	intervals := position.NewSet()
 	for _, span := range spans {
@@ -62,7 +80,10 @@ func subtractIntervals(spans []*pb.RetainedSpan, intervals []position.Interval) 
 	subtracted := position.NewSet(intervals...)
 	for _, span := range spans {
 		for _, interval := range subtracted.Complement(span.Interval()).Intervals() {
-			remaining = append(remaining, &pb.RetainedSpan{Start: interval.Start.Encode(), End: interval.End.Encode(), State: span.State, IsDifferent: span.IsDifferent})
+			remaining = append(remaining, &pb.RetainedSpan{
+				Start: interval.Start.Encode(), End: interval.End.Encode(), State: span.State,
+				IsDifferent: span.IsDifferent, LastWriteHashes: span.LastWriteHashes,
+			})
 		}
 	}
 	return remaining

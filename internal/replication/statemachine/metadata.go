@@ -64,6 +64,7 @@ func (s *State) encodeChanges(setMetadata func(name string, value []byte), delet
 		if len(s.splits) > 0 {
 			setMetadata(splitsName, pb.Marshal(&pb.SplitEntries{Entries: s.splits}))
 		}
+		s.fileMarks.Store(setMetadata) // The right side of a split has inherited them.
 		s.isDescriptorStored = true
 	}
 	if !s.history.isStored {
