@@ -144,12 +144,32 @@ func (p *purger) eraseExpiredEpochs(droppedEpochLimit deltastore.Epoch) error {
 	if limit <= p.erasedEpochLimit || time.Now().Before(p.eraseRetryTime) {
 		return nil
 	}
-	if err := errors.Join(p.table.flushAndReleaseFiles(), p.deltas.CompactEpochs(0, limit)); err != nil {
+	if err := errors.Join(p.table.flushAndReleaseFiles(), p.removeTablesBefore(limit)); err != nil {
 		p.eraseRetryTime = time.Now().Add(rewriteRetryDelay)
 		return err
 	}
 	p.erasedEpochLimit = limit
 	return nil
+}
+
+// removeTablesBefore returns nil only if no table has a row of an epoch before limit. A flush keeps deleted rows for a pin,
+// in one table with their deletion, and a compaction only moves a table that overlaps no other. A second deletion overlaps it.
+func (p *purger) removeTablesBefore(limit deltastore.Epoch) error {
+	for hasDeleted := false; ; hasDeleted = true {
+		if err := p.deltas.CompactEpochs(0, limit); err != nil {
+			return err
+		}
+		firstEpoch, err := p.deltas.FindFirstEpochInTables(limit)
+		if err != nil || firstEpoch == limit {
+			return err
+		}
+		if hasDeleted {
+			return fmt.Errorf("a table still has rows of the expired epoch %d", firstEpoch)
+		}
+		if _, err := p.table.deleteUnusedEpochs(firstEpoch, 0); err != nil {
+			return err
+		}
+	}
 }
 
 // eraseReplacedMetadata removes the former symbol tables of partitions when a window expires. It waits for no rewrite.

@@ -83,6 +83,11 @@ func (t *segmentTable) dropUnusedEpochs(droppedLimit deltastore.Epoch) (limit de
 	} else if err != nil {
 		return droppedLimit, err
 	}
+	return t.deleteUnusedEpochs(firstEpoch, droppedLimit)
+}
+
+// deleteUnusedEpochs is dropUnusedEpochs for a store whose rows start in firstEpoch.
+func (t *segmentTable) deleteUnusedEpochs(firstEpoch, droppedLimit deltastore.Epoch) (limit deltastore.Epoch, err error) {
 	// A snapshot that commits its key later also commits its rows after this deletion.
 	t.deltas.CommitLock.Lock()
 	defer t.deltas.CommitLock.Unlock()
