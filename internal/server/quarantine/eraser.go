@@ -24,6 +24,8 @@ import (
 const (
 	pollInterval  = time.Second
 	maxRetryDelay = 5 * time.Minute
+	// verificationInterval is how often the heads of a verdict are verified.
+	verificationInterval = time.Minute
 	// The last 1/erasureTimeDivisor of `purge-after` is for the comparisons and the erasure.
 	erasureTimeDivisor = 4
 	// retriesPerPurgeAfter bounds the delay of a retry under a short `purge-after`.
@@ -74,9 +76,11 @@ type itemProgress struct {
 	// verdict is nil until the item is judged.
 	verdict *verdict
 	// checked holds the intervals whose live replicas have since been found equal.
-	checked    position.Set
-	retryTime  time.Time
-	retryDelay time.Duration
+	checked position.Set
+	// verificationTime is when the cluster last had the heads of verdict.
+	verificationTime time.Time
+	retryTime        time.Time
+	retryDelay       time.Duration
 }
 
 // Run returns when ctx ends.
@@ -126,14 +130,8 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 	if listed.hasRemainder() {
 		return e.finishErasure(listed, progress)
 	}
-	if progress.verdict == nil {
-		v, err := e.judgeItem(ctx, listed, discardingSink{})
-		if err != nil {
-			return err
-		}
-		if progress.verdict = v; v.hasLostWrites() {
-			e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount, "is_unproven", v.isUnproven)
-		}
+	if err := e.updateVerdict(ctx, listed, progress); err != nil {
+		return err
 	}
 	purgeAfter := e.Settings.GetPurgeAfter()
 	if !e.isErasable(progress.verdict) || e.Now().Sub(listed.getTime()) < purgeAfter-purgeAfter/erasureTimeDivisor {
@@ -143,6 +141,32 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 		return err
 	}
 	return e.eraseItem(ctx, listed, progress)
+}
+
+// updateVerdict judges the item, unless it has a verdict and the cluster has lost no write since.
+func (e *Eraser) updateVerdict(ctx context.Context, listed item, progress *itemProgress) error {
+	if progress.verdict != nil {
+		if time.Since(progress.verificationTime) < verificationInterval {
+			return nil
+		}
+		heads, isContained, err := verifyHeads(ctx, e.Cluster, progress.verdict.heads)
+		if err != nil {
+			return err
+		}
+		if isContained {
+			progress.verdict.heads, progress.verificationTime = heads, time.Now()
+			return nil
+		}
+	}
+	v, err := e.judgeItem(ctx, listed, discardingSink{})
+	if err != nil {
+		return err
+	}
+	*progress = itemProgress{verdict: v, verificationTime: time.Now()}
+	if v.hasLostWrites() {
+		e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount, "is_unproven", v.isUnproven)
+	}
+	return nil
 }
 
 // isErasable is false for lost writes at feature level 1, because release 0.3.0 could not salvage their remainder.

@@ -188,6 +188,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 		"no shared branch has begun with a jump before a recovery": {
 			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later}, recoveryEpoch: 1, isUnproven: true,
 			quarantined: recordMap{"absent": {"v", 5}, "equal": {"v", 6}}, live: recordMap{"equal": {"v", 6}, "other": {"v", 7}}, lost: recordMap{"absent": {"v", 5}},
+			lostDeletions: []string{"other"},
 		},
 		"the history is unknown": {
 			branches: []*pb.Branch{level1, shared, later}, isUnproven: true,

@@ -2,6 +2,7 @@ package quarantine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -19,12 +20,14 @@ type verdict struct {
 	recordCount, deletionCount uint64
 	// isInseparable is true if records that only `salvage` reads may be lost writes.
 	isInseparable bool
-	// isUnproven is true if the cluster may have had some of the records, and deleted or changed them.
+	// isUnproven is true if the cluster may have had some of the writes, and changed their keys since.
 	isUnproven bool
 	// isRemainder is true if the item holds nothing but its lost writes.
 	isRemainder bool
 	// intervals holds the parts of the item for which live replicas exist.
 	intervals position.Set
+	// heads holds the last writes of the live histories of intervals. The verdict is valid while the cluster has them.
+	heads []liveHead
 }
 
 func (v *verdict) hasLostWrites() bool { return v.recordCount+v.deletionCount > 0 || v.isInseparable }
@@ -84,22 +87,23 @@ type spanJudge struct {
 	// liveRecords holds the live records of liveInterval, which starts after the last judged record.
 	liveRecords  []kvclient.Record
 	liveInterval position.Interval
-	// findsDeletions makes the judge read every live record of the span.
-	findsDeletions bool
 }
 
 func (j *spanJudge) hasHistory() bool { return len(j.quarantined.Branches) > 0 }
 
-// judgeSpan reads no record if the live histories contain the quarantined one.
+// getEndVersion returns the version counter after the last quarantined write. It requires hasHistory.
+func (j *spanJudge) getEndVersion() uint64 {
+	return j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
+}
+
+// judgeSpan reads no record if the live histories contain the quarantined one. Otherwise, if the span has a history, it reads every live record.
 func (j *spanJudge) judgeSpan(source recordSource) error {
 	interval, isContained := j.quarantined.Interval(), j.hasHistory()
 	for p := interval.Start; j.hasHistory() && p.Less(interval.End); p = j.live.Interval().End {
 		if err := j.loadHistory(p); err != nil {
 			return err
 		}
-		if !j.isPartContained() {
-			isContained, j.findsDeletions = false, j.findsDeletions || j.sharedVersion != 0
-		}
+		isContained = isContained && j.isPartContained()
 	}
 	if isContained {
 		return nil
@@ -122,7 +126,9 @@ func (j *spanJudge) loadHistory(p position.Position) error {
 	}
 	j.live, j.sharedVersion = live, statemachine.FindSharedVersion(j.quarantined, live)
 	if !j.isAbandoned() {
-		j.verdict.intervals.Add(live.Interval().Intersect(j.quarantined.Interval()))
+		interval := live.Interval().Intersect(j.quarantined.Interval())
+		j.verdict.intervals.Add(interval)
+		j.verdict.heads = append(j.verdict.heads, newLiveHead(live, interval))
 	}
 	return nil
 }
@@ -132,7 +138,7 @@ func (j *spanJudge) isAbandoned() bool { return len(j.live.Branches) == 0 }
 // isPartContained reports whether j.live has every write of the quarantined history. That includes the end of a log:
 // a write is acknowledged before any replica stores its commit index. Of disputed records, the history proves nothing.
 func (j *spanJudge) isPartContained() bool {
-	return !j.quarantined.IsDisputed && j.sharedVersion != 0 && j.sharedVersion >= j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
+	return !j.quarantined.IsDisputed && j.sharedVersion != 0 && j.sharedVersion >= j.getEndVersion()
 }
 
 // isWriteContained reports whether j.live has the write that has given a quarantined record its version.
@@ -161,7 +167,7 @@ func (j *spanJudge) judgeRecord(record page.Record) error {
 		return err
 	}
 	isContained := j.isWriteContained(record.Version)
-	if isContained && !j.findsDeletions {
+	if isContained && !j.hasHistory() {
 		return nil
 	}
 	live, err := j.takeLiveRecord(p)
@@ -209,7 +215,7 @@ func (j *spanJudge) skipLiveRecords(end position.Position) error {
 			}
 		}
 		next := j.liveInterval.End
-		if !j.findsDeletions || !next.Less(end) {
+		if !j.hasHistory() || !next.Less(end) {
 			return nil
 		}
 		if err := j.loadHistory(next); err != nil {
@@ -222,11 +228,12 @@ func (j *spanJudge) skipLiveRecords(end position.Position) error {
 }
 
 // judgeAbsence takes a live record of j.live that the quarantined data lacks. If both histories have its write, a lost write has deleted it.
+// Without a shared version, the quarantined history may have any write that precedes its end.
 func (j *spanJudge) judgeAbsence(live kvclient.Record) error {
-	if live.Version >= j.sharedVersion || j.isPartContained() || j.unreadable.Contains(position.OfKey(live.Key)) {
+	if !j.hasHistory() || live.Version >= cmp.Or(j.sharedVersion, j.getEndVersion()) || j.isPartContained() || j.unreadable.Contains(position.OfKey(live.Key)) {
 		return nil
 	}
 	j.verdict.deletionCount++
-	j.verdict.isUnproven = j.verdict.isUnproven || j.quarantined.IsDisputed
+	j.verdict.isUnproven = j.verdict.isUnproven || j.quarantined.IsDisputed || j.sharedVersion == 0
 	return j.sink.addDeletion(live.Key, live.Version)
 }
