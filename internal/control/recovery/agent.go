@@ -109,6 +109,7 @@ func (a *Agent) Register(server *wire.Server) {
 	wire.MethodPreviewRecovery.Handle(server, a.coordinator.handlePreview)
 	wire.MethodRecoverCluster.Handle(server, a.coordinator.handleRecover)
 	wire.MethodSurvey.Handle(server, a.participant.handleSurvey)
+	wire.MethodProbeNodes.Handle(server, a.participant.handleProbe)
 	wire.MethodExclude.Handle(server, a.participant.handleExclude)
 	wire.MethodRenewChange.Handle(server, a.participant.handleRenew)
 	wire.MethodSeal.Handle(server, a.participant.handleSeal)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -91,6 +92,11 @@ func (c *coordinator) prepareAttempt(ctx context.Context, running *command) (*at
 	if a.preview, err = s.buildLivePreview(); err != nil {
 		return nil, err
 	}
+	if running.isAutomatic {
+		if err := s.checkSilence(ctx, a.preview.AbsentNodeIds, setting.AutoRecoverAfter.Get(s.table)); err != nil {
+			return nil, err
+		}
+	}
 	a.timeline = &pb.Timeline{Number: a.preview.TimelineNumber + 1, Id: a.reference.Id, PresentNodeIds: a.preview.PresentNodeIds}
 	a.timeline.LastNodeId = max(slices.Max(a.preview.PresentNodeIds), state.Timeline.GetLastNodeId())
 	for _, record := range s.table.ListNodes() {
@@ -139,6 +145,11 @@ func (a *attemptRunner) storeChange(ctx context.Context) error {
 	}
 	if err := a.waitForLeases(ctx); err != nil {
 		return err
+	}
+	if a.command.isAutomatic {
+		if err := a.checkSilence(ctx, a.preview.AbsentNodeIds, 0); err != nil {
+			return err
+		}
 	}
 	var seals sync.Map
 	err = a.runStep(ctx, "sealing the replicas", func(ctx context.Context, target wire.Target) error {

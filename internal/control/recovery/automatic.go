@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
@@ -19,20 +18,21 @@ const (
 	automaticRetryDelay = time.Minute
 )
 
-// runAutomaticRecoveries starts an attempt when a replica of this node has waited for the setting auto-recover-after.
+// runAutomaticRecoveries starts an attempt when a replica of this node has waited for one node for the setting auto-recover-after.
 func (c *coordinator) runAutomaticRecoveries(ctx context.Context) {
-	for waitStart := time.Now(); ; {
+	for {
 		interval := c.relay.ScaleInterval(minAutomaticCheckInterval, automaticCheckIntervalPerNode)
 		if wakeup.Sleep(ctx, interval/2+rand.N(interval)) != nil {
 			return
 		}
 		delay := setting.AutoRecoverAfter.Get(c.relay.Table)
+		var awaitedIDs []uint64
 		// The absent nodes of a maintenance will return. Its end is checked here, because the controller may have no quorum.
-		if delay == 0 || time.Now().Before(setting.GetMaintenance(c.relay.Table).EndTime) || !c.hasWaitingReplica() {
-			waitStart = time.Now()
-			continue
+		if delay != 0 && !time.Now().Before(setting.GetMaintenance(c.relay.Table).EndTime) {
+			awaitedIDs = c.listAwaitedNodeIDs()
 		}
-		if time.Since(waitStart) < delay || time.Since(*c.participant.automaticSurveyTime.Load()) < automaticRetryDelay || c.participant.attempt.Load() != nil {
+		waitDuration := c.participant.silences.recordAwaitedNodes(awaitedIDs)
+		if delay == 0 || waitDuration < delay || time.Since(*c.participant.automaticSurveyTime.Load()) < automaticRetryDelay || c.participant.attempt.Load() != nil {
 			continue
 		}
 		running := c.startCommand(&pb.RecoveryRequest{CommandId: rand.Uint64()}, true)
@@ -46,8 +46,11 @@ func (c *coordinator) runAutomaticRecoveries(ctx context.Context) {
 	}
 }
 
-func (c *coordinator) hasWaitingReplica() bool {
-	replicas := c.participant.replicas.Load()
-	return replicas != nil && !c.participant.isSealed.Load() &&
-		slices.ContainsFunc((*replicas).ListReplicas(), func(replica *pb.ReplicaReport) bool { return len(replica.AwaitedNodeIds) > 0 })
+func (c *coordinator) listAwaitedNodeIDs() (nodeIDs []uint64) {
+	if replicas := c.participant.replicas.Load(); replicas != nil && !c.participant.isSealed.Load() {
+		for _, replica := range (*replicas).ListReplicas() {
+			nodeIDs = append(nodeIDs, replica.AwaitedNodeIds...)
+		}
+	}
+	return nodeIDs
 }

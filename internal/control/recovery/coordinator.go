@@ -17,7 +17,7 @@ const pollTimeout = 2 * time.Second
 // command is one attempt that this node coordinates.
 type command struct {
 	request *pb.RecoveryRequest
-	// isAutomatic restricts the attempt to a plan that loses nothing.
+	// isAutomatic restricts the attempt to a plan that loses nothing, and evicts only nodes that have long been silent.
 	isAutomatic bool
 	step        atomic.Pointer[string]
 	// doneSignal is closed after result or err is set.

@@ -52,6 +52,7 @@ type participant struct {
 	contactTime atomic.Pointer[time.Time]
 	// automaticSurveyTime is when a node last began an automatic recovery.
 	automaticSurveyTime atomic.Pointer[time.Time]
+	silences            silenceTable
 	stepSignal          wakeup.Signal
 
 	// lock is held by each step that replaces attempt or change. Both can be nil, and are never modified.
@@ -156,7 +157,8 @@ func (p *participant) handleSurvey(ctx context.Context, request *pb.SurveyReques
 		response.Report, err = (*replicas).ReportSpans(ctx)
 	}
 	if err != nil {
-		// The node is about to reopen its data, so it counts as starting and not as absent.
+		// The node may be about to reopen its data, so the survey waits for it.
+		response.ReportError = err.Error()
 		p.Logger.Warn("cannot report the replicas", "error", err)
 	}
 	return response, ctx.Err()

@@ -54,9 +54,13 @@ func (e *environment) surveyNodes(ctx context.Context, isAutomatic bool, endpoin
 			return nil, err
 		}
 		startingIDs := s.listNodeIDs(func(a answer) bool { return a.Report == nil })
+		failedIDs := s.listNodeIDs(func(a answer) bool { return a.ReportError != "" })
 		isAwaited := len(startingIDs) > 0 || slices.ContainsFunc(expectedNodeIDs, func(nodeID uint64) bool { return !s.isPresent(nodeID) })
 		switch isLate := time.Now().After(deadline); {
 		case len(s.answers) > knownCount || (isAwaited && !isLate):
+		case len(failedIDs) > 0:
+			return nil, newRefusal("node %d cannot report its replicas; repair it, or stop it to give its data up: %s",
+				failedIDs[0], s.answers[failedIDs[0]].ReportError)
 		case len(startingIDs) > 0:
 			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "nodes %v are still starting", startingIDs)
 		default:

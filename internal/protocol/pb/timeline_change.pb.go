@@ -419,8 +419,10 @@ type SurveyResponse struct {
 	Report *SealReport `protobuf:"bytes,7,opt,name=report,proto3" json:"report,omitempty"`
 	// The node stores a TimelineChange.
 	HasUndecidedChange bool `protobuf:"varint,8,opt,name=has_undecided_change,json=hasUndecidedChange,proto3" json:"has_undecided_change,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Why a node that has started has no report.
+	ReportError   string `protobuf:"bytes,9,opt,name=report_error,json=reportError,proto3" json:"report_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -509,6 +511,111 @@ func (x *SurveyResponse) GetHasUndecidedChange() bool {
 	return false
 }
 
+func (x *SurveyResponse) GetReportError() string {
+	if x != nil {
+		return x.ReportError
+	}
+	return ""
+}
+
+// ProbeRequest asks a node to try to reach the absent nodes. Any other node counts as running.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeIds       []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProbeRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ProbeRequest) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each node that was not reached, for how many nanoseconds it is known to have been silent.
+	SilenceDurations map[uint64]int64 `protobuf:"bytes,1,rep,name=silence_durations,json=silenceDurations,proto3" json:"silence_durations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProbeResponse) GetSilenceDurations() map[uint64]int64 {
+	if x != nil {
+		return x.SilenceDurations
+	}
+	return nil
+}
+
 // ChangeReference names an attempt to change the timeline.
 type ChangeReference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +633,7 @@ type ChangeReference struct {
 
 func (x *ChangeReference) Reset() {
 	*x = ChangeReference{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +645,7 @@ func (x *ChangeReference) String() string {
 func (*ChangeReference) ProtoMessage() {}
 
 func (x *ChangeReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +658,7 @@ func (x *ChangeReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReference.ProtoReflect.Descriptor instead.
 func (*ChangeReference) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeReference) GetClusterId() string {
@@ -602,7 +709,7 @@ type ExclusionRequest struct {
 
 func (x *ExclusionRequest) Reset() {
 	*x = ExclusionRequest{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +721,7 @@ func (x *ExclusionRequest) String() string {
 func (*ExclusionRequest) ProtoMessage() {}
 
 func (x *ExclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +734,7 @@ func (x *ExclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusionRequest.ProtoReflect.Descriptor instead.
 func (*ExclusionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExclusionRequest) GetChange() *ChangeReference {
@@ -669,7 +776,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +788,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +801,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealResponse) GetSealId() uint64 {
@@ -733,7 +840,7 @@ type TimelineChange struct {
 
 func (x *TimelineChange) Reset() {
 	*x = TimelineChange{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +852,7 @@ func (x *TimelineChange) String() string {
 func (*TimelineChange) ProtoMessage() {}
 
 func (x *TimelineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +865,7 @@ func (x *TimelineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineChange.ProtoReflect.Descriptor instead.
 func (*TimelineChange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimelineChange) GetReference() *ChangeReference {
@@ -837,7 +944,7 @@ type ChangeVote struct {
 
 func (x *ChangeVote) Reset() {
 	*x = ChangeVote{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +956,7 @@ func (x *ChangeVote) String() string {
 func (*ChangeVote) ProtoMessage() {}
 
 func (x *ChangeVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +969,7 @@ func (x *ChangeVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeVote.ProtoReflect.Descriptor instead.
 func (*ChangeVote) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeVote) GetPromisedBallot() uint64 {
@@ -910,7 +1017,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1029,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1042,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoteRequest) GetChange() *ChangeReference {
@@ -992,7 +1099,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1111,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_timeline_change_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1124,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_timeline_change_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoteResponse) GetNodeId() uint64 {
@@ -1076,7 +1183,7 @@ const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\rSurveyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12!\n" +
-	"\fis_automatic\x18\x02 \x01(\bR\visAutomatic\"\x91\x03\n" +
+	"\fis_automatic\x18\x02 \x01(\bR\visAutomatic\"\xb4\x03\n" +
 	"\x0eSurveyResponse\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12'\n" +
@@ -1086,7 +1193,17 @@ const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\x10lease_membership\x18\x05 \x01(\v2!.telwick.internal.LeaseMembershipR\x0fleaseMembership\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1c.telwick.internal.SealReportR\x06report\x120\n" +
-	"\x14has_undecided_change\x18\b \x01(\bR\x12hasUndecidedChange\"\xc4\x01\n" +
+	"\x14has_undecided_change\x18\b \x01(\bR\x12hasUndecidedChange\x12!\n" +
+	"\freport_error\x18\t \x01(\tR\vreportError\"H\n" +
+	"\fProbeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\"\xb8\x01\n" +
+	"\rProbeResponse\x12b\n" +
+	"\x11silence_durations\x18\x01 \x03(\v25.telwick.internal.ProbeResponse.SilenceDurationsEntryR\x10silenceDurations\x1aC\n" +
+	"\x15SilenceDurationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x0fChangeReference\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
@@ -1154,7 +1271,7 @@ func file_internal_protocol_pb_timeline_change_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_timeline_change_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_timeline_change_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_pb_timeline_change_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_protocol_pb_timeline_change_proto_goTypes = []any{
 	(ChangeOutcome)(0),       // 0: telwick.internal.ChangeOutcome
 	(*RecoveryRequest)(nil),  // 1: telwick.internal.RecoveryRequest
@@ -1162,48 +1279,52 @@ var file_internal_protocol_pb_timeline_change_proto_goTypes = []any{
 	(*RecoveryProgress)(nil), // 3: telwick.internal.RecoveryProgress
 	(*SurveyRequest)(nil),    // 4: telwick.internal.SurveyRequest
 	(*SurveyResponse)(nil),   // 5: telwick.internal.SurveyResponse
-	(*ChangeReference)(nil),  // 6: telwick.internal.ChangeReference
-	(*ExclusionRequest)(nil), // 7: telwick.internal.ExclusionRequest
-	(*SealResponse)(nil),     // 8: telwick.internal.SealResponse
-	(*TimelineChange)(nil),   // 9: telwick.internal.TimelineChange
-	(*ChangeVote)(nil),       // 10: telwick.internal.ChangeVote
-	(*VoteRequest)(nil),      // 11: telwick.internal.VoteRequest
-	(*VoteResponse)(nil),     // 12: telwick.internal.VoteResponse
-	nil,                      // 13: telwick.internal.TimelineChange.AddressesEntry
-	(*RecoveryPlan)(nil),     // 14: telwick.internal.RecoveryPlan
-	(*Timeline)(nil),         // 15: telwick.internal.Timeline
-	(*NodeRecord)(nil),       // 16: telwick.internal.NodeRecord
-	(*LeaseMembership)(nil),  // 17: telwick.internal.LeaseMembership
-	(*SealReport)(nil),       // 18: telwick.internal.SealReport
-	(*DirectoryUpdate)(nil),  // 19: telwick.internal.DirectoryUpdate
+	(*ProbeRequest)(nil),     // 6: telwick.internal.ProbeRequest
+	(*ProbeResponse)(nil),    // 7: telwick.internal.ProbeResponse
+	(*ChangeReference)(nil),  // 8: telwick.internal.ChangeReference
+	(*ExclusionRequest)(nil), // 9: telwick.internal.ExclusionRequest
+	(*SealResponse)(nil),     // 10: telwick.internal.SealResponse
+	(*TimelineChange)(nil),   // 11: telwick.internal.TimelineChange
+	(*ChangeVote)(nil),       // 12: telwick.internal.ChangeVote
+	(*VoteRequest)(nil),      // 13: telwick.internal.VoteRequest
+	(*VoteResponse)(nil),     // 14: telwick.internal.VoteResponse
+	nil,                      // 15: telwick.internal.ProbeResponse.SilenceDurationsEntry
+	nil,                      // 16: telwick.internal.TimelineChange.AddressesEntry
+	(*RecoveryPlan)(nil),     // 17: telwick.internal.RecoveryPlan
+	(*Timeline)(nil),         // 18: telwick.internal.Timeline
+	(*NodeRecord)(nil),       // 19: telwick.internal.NodeRecord
+	(*LeaseMembership)(nil),  // 20: telwick.internal.LeaseMembership
+	(*SealReport)(nil),       // 21: telwick.internal.SealReport
+	(*DirectoryUpdate)(nil),  // 22: telwick.internal.DirectoryUpdate
 }
 var file_internal_protocol_pb_timeline_change_proto_depIdxs = []int32{
-	14, // 0: telwick.internal.RecoveryPreview.plan:type_name -> telwick.internal.RecoveryPlan
-	15, // 1: telwick.internal.RecoveryProgress.timeline:type_name -> telwick.internal.Timeline
-	14, // 2: telwick.internal.RecoveryProgress.plan:type_name -> telwick.internal.RecoveryPlan
-	16, // 3: telwick.internal.SurveyResponse.node:type_name -> telwick.internal.NodeRecord
-	17, // 4: telwick.internal.SurveyResponse.lease_membership:type_name -> telwick.internal.LeaseMembership
-	18, // 5: telwick.internal.SurveyResponse.report:type_name -> telwick.internal.SealReport
-	6,  // 6: telwick.internal.ExclusionRequest.change:type_name -> telwick.internal.ChangeReference
-	18, // 7: telwick.internal.SealResponse.report:type_name -> telwick.internal.SealReport
-	6,  // 8: telwick.internal.TimelineChange.reference:type_name -> telwick.internal.ChangeReference
-	15, // 9: telwick.internal.TimelineChange.timeline:type_name -> telwick.internal.Timeline
-	17, // 10: telwick.internal.TimelineChange.lease_membership:type_name -> telwick.internal.LeaseMembership
-	14, // 11: telwick.internal.TimelineChange.plan:type_name -> telwick.internal.RecoveryPlan
-	13, // 12: telwick.internal.TimelineChange.addresses:type_name -> telwick.internal.TimelineChange.AddressesEntry
-	10, // 13: telwick.internal.TimelineChange.vote:type_name -> telwick.internal.ChangeVote
-	9,  // 14: telwick.internal.TimelineChange.superseded:type_name -> telwick.internal.TimelineChange
-	19, // 15: telwick.internal.TimelineChange.directory:type_name -> telwick.internal.DirectoryUpdate
-	0,  // 16: telwick.internal.ChangeVote.accepted:type_name -> telwick.internal.ChangeOutcome
-	0,  // 17: telwick.internal.ChangeVote.decided:type_name -> telwick.internal.ChangeOutcome
-	6,  // 18: telwick.internal.VoteRequest.change:type_name -> telwick.internal.ChangeReference
-	0,  // 19: telwick.internal.VoteRequest.proposal:type_name -> telwick.internal.ChangeOutcome
-	10, // 20: telwick.internal.VoteResponse.vote:type_name -> telwick.internal.ChangeVote
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 0: telwick.internal.RecoveryPreview.plan:type_name -> telwick.internal.RecoveryPlan
+	18, // 1: telwick.internal.RecoveryProgress.timeline:type_name -> telwick.internal.Timeline
+	17, // 2: telwick.internal.RecoveryProgress.plan:type_name -> telwick.internal.RecoveryPlan
+	19, // 3: telwick.internal.SurveyResponse.node:type_name -> telwick.internal.NodeRecord
+	20, // 4: telwick.internal.SurveyResponse.lease_membership:type_name -> telwick.internal.LeaseMembership
+	21, // 5: telwick.internal.SurveyResponse.report:type_name -> telwick.internal.SealReport
+	15, // 6: telwick.internal.ProbeResponse.silence_durations:type_name -> telwick.internal.ProbeResponse.SilenceDurationsEntry
+	8,  // 7: telwick.internal.ExclusionRequest.change:type_name -> telwick.internal.ChangeReference
+	21, // 8: telwick.internal.SealResponse.report:type_name -> telwick.internal.SealReport
+	8,  // 9: telwick.internal.TimelineChange.reference:type_name -> telwick.internal.ChangeReference
+	18, // 10: telwick.internal.TimelineChange.timeline:type_name -> telwick.internal.Timeline
+	20, // 11: telwick.internal.TimelineChange.lease_membership:type_name -> telwick.internal.LeaseMembership
+	17, // 12: telwick.internal.TimelineChange.plan:type_name -> telwick.internal.RecoveryPlan
+	16, // 13: telwick.internal.TimelineChange.addresses:type_name -> telwick.internal.TimelineChange.AddressesEntry
+	12, // 14: telwick.internal.TimelineChange.vote:type_name -> telwick.internal.ChangeVote
+	11, // 15: telwick.internal.TimelineChange.superseded:type_name -> telwick.internal.TimelineChange
+	22, // 16: telwick.internal.TimelineChange.directory:type_name -> telwick.internal.DirectoryUpdate
+	0,  // 17: telwick.internal.ChangeVote.accepted:type_name -> telwick.internal.ChangeOutcome
+	0,  // 18: telwick.internal.ChangeVote.decided:type_name -> telwick.internal.ChangeOutcome
+	8,  // 19: telwick.internal.VoteRequest.change:type_name -> telwick.internal.ChangeReference
+	0,  // 20: telwick.internal.VoteRequest.proposal:type_name -> telwick.internal.ChangeOutcome
+	12, // 21: telwick.internal.VoteResponse.vote:type_name -> telwick.internal.ChangeVote
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_timeline_change_proto_init() }
@@ -1220,7 +1341,7 @@ func file_internal_protocol_pb_timeline_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_timeline_change_proto_rawDesc), len(file_internal_protocol_pb_timeline_change_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,4 +13,5 @@ var (
 	MethodSeal        = NewMethod[*pb.ChangeReference, *pb.SealResponse](125, "Seal", RoleNode)
 	MethodStoreChange = NewMethod[*pb.TimelineChange, *pb.Empty](126, "StoreChange", RoleNode)
 	MethodVote        = NewMethod[*pb.VoteRequest, *pb.VoteResponse](127, "Vote", RoleNode)
+	MethodProbeNodes  = NewMethod[*pb.ProbeRequest, *pb.ProbeResponse](128, "ProbeNodes", RoleNode)
 )
