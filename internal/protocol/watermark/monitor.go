@@ -156,18 +156,25 @@ func (m *Monitor) ObserveAll(ctx context.Context, intervals ...position.Interval
 	return watermarks, cmp.Or(err, m.Observe(ctx, watermarks...))
 }
 
-// ObserveAvailable is Observe for the partitions of intervals that answer in time. It records witnesses for the others.
-func (m *Monitor) ObserveAvailable(ctx context.Context, intervals ...position.Interval) {
+// ObserveAvailable is Observe for the partitions of intervals that answer in time. It records witnesses for the others,
+// and returns the parts of intervals whose checks it has not completed.
+func (m *Monitor) ObserveAvailable(ctx context.Context, intervals ...position.Interval) (unchecked []position.Interval) {
 	watermarks := m.cluster.FetchAvailableWatermarks(ctx, intervals...)
 	observeCtx, cancel := context.WithTimeout(ctx, InitialTimeout)
 	defer cancel()
-	_ = m.Observe(observeCtx, watermarks...) // The next reply of a partition repeats it.
+	rest := position.NewSet(intervals...)
+	if m.Observe(observeCtx, watermarks...) == nil { // Otherwise the next reply of each partition repeats it.
+		for _, w := range watermarks {
+			rest.Remove(w.Interval)
+		}
+	}
 	if m.hasWitnesses || len(m.ListUnanswered()) == 0 {
-		return
+		return rest.Intervals()
 	}
 	witnesses := m.cluster.FetchWitnesses(ctx, m.baseline.startTime)
 	m.Update(func(seen *Set) { seen.setWitnesses(m.baseline.startTime, witnesses) })
 	m.hasWitnesses = witnesses != Witnesses{}
+	return rest.Intervals()
 }
 
 // ListUnanswered returns the parts of the baseline's interval for which no head covers the time since the start.
