@@ -48,13 +48,14 @@ type ChangeOptions struct {
 // ChangePage turns the caller's records of Interval into those that were live at one moment during the
 // call. The caller may hold each key as of any moment since its watermark.
 type ChangePage struct {
+	// Interval holds only keys with the prefix, if that contains a whole {tag}.
 	Interval position.Interval
 	// Records holds the live records that were written since the watermark, in position order. If the
 	// watermark is missing, or from another cluster or prefix, or from before a loss of writes, it holds all.
 	Records []Record
 	// DeletedKeys are absent. It is empty if ListsAllKeys is set.
 	DeletedKeys [][]byte
-	// ListsAllKeys reports that every key of Interval is absent unless it is in Records or UnchangedKeys.
+	// ListsAllKeys reports that every key of Interval with the prefix is absent unless it is in Records or UnchangedKeys.
 	ListsAllKeys  bool
 	UnchangedKeys [][]byte
 	// RequestTime and Worker are as in Page.
@@ -81,7 +82,10 @@ func (c *Client) ScanChanges(ctx context.Context, options ChangeOptions, handle 
 		Interval: options.Interval, Prefix: options.Prefix, PageRecords: options.PageRecords, PageBytes: options.PageBytes, Cut: options.Cut,
 	}}
 	since.Marks, err = c.inner.ScanChanges(ctx, scan, since.Marks, func(ctx context.Context, p *kvclient.Page) error {
-		changes := &ChangePage{Interval: p.Interval, Records: convertRecords(p.Records), RequestTime: p.RequestTime, Worker: p.Worker}
+		if p.LimitToPrefix(options.Prefix).IsEmpty() {
+			return nil
+		}
+		changes := &ChangePage{Interval: p.LimitToPrefix(options.Prefix), Records: convertRecords(p.Records), RequestTime: p.RequestTime, Worker: p.Worker}
 		changes.DeletedKeys, changes.UnchangedKeys, changes.ListsAllKeys = p.Deletions.SplitKeys()
 		return handle(ctx, changes)
 	})

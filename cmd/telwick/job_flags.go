@@ -160,7 +160,7 @@ func (f *controlFlags) run(cluster *kvclient.Client, work func(context.Context, 
 }
 
 func (f *controlFlags) runWithOutput(cluster *kvclient.Client, progressOutput io.Writer, work func(context.Context, job.Process) error) error {
-	f.Operands = slices.Clone(f.command.Flags().Args())
+	f.Operands = slices.Concat(f.Operands, f.command.Flags().Args())
 	for _, name := range []string{"output", "to", "holds", "key", "prefix"} {
 		if flag := f.command.Flags().Lookup(name); flag != nil {
 			f.Operands = append(f.Operands, flag.Value.String())

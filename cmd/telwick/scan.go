@@ -54,6 +54,7 @@ same --end, --segment, --prefix, --contains and --cut. No token is printed if th
 			return withExitCode(exitInvalid, err)
 		}
 		control.Segment, _ = segment.Parse(scan.parameters.Segment) // Above segment.MaxCount, each process is a job.
+		control.Operands = []string{scan.contains, scan.Selection.Cut, fmt.Sprint(scan.Format, scan.Selection.KeysOnly, scan.Fields)}
 		run := func(source job.Source) error {
 			return control.runWithOutput(source.Cluster, nil, func(ctx context.Context, process job.Process) error {
 				scan.Process = process
@@ -89,7 +90,7 @@ func addScanFlags(command *cobra.Command) *scanFlags {
 	flags.IntVar(&scan.Workers, "workers", 0, "intervals to read in parallel (default 1, or 2 to 64 with --count or --format arrow)")
 	flags.IntVar(&scan.Limit, "limit", 0, "read in order, and stop after `N` records")
 	flags.StringVar(&scan.format, "format", "jsonl", "jsonl, or arrow for an Arrow IPC stream with the columns key, value and version")
-	flags.StringSliceVar(&scan.fields, "fields", nil,
+	flags.StringArrayVar(&scan.fields, "fields", nil,
 		"replace the Arrow column value by these top-level JSON fields, each `NAME[:TYPE]`: string (default), json, int64, uint64, float64 or bool")
 	flags.StringVar(&scan.checkpointPath, "resume", "", "print only what the checkpoint of an Arrow stream in `FILE` has not read; - is standard input")
 	addCheckpointAgeFlag(command, &scan.MaxCheckpointAge)
@@ -143,14 +144,14 @@ func (f *scanFlags) complete(command *cobra.Command) (err error) {
 
 func (f *scanFlags) completeArrow(command *cobra.Command) (err error) {
 	f.Format = scanjob.FormatArrow
+	if f.Fields, err = arrowstream.ParseFields(f.fields); err != nil {
+		return fmt.Errorf("--fields: %w", err)
+	}
 	switch hasFields := command.Flags().Changed("fields"); {
 	case f.countOnly:
 		return errors.New("--count and --format arrow exclude each other")
-	case hasFields && (len(f.fields) == 0 || f.Selection.KeysOnly):
+	case hasFields && (len(f.Fields) == 0 || f.Selection.KeysOnly):
 		return errors.New("--fields needs at least one name, and excludes --keys-only")
-	}
-	if f.Fields, err = arrowstream.ParseFields(f.fields); err != nil {
-		return fmt.Errorf("--fields: %w", err)
 	}
 	if command.Flags().Changed("resume") {
 		if f.Checkpoint, err = readScanCheckpoint(command.InOrStdin(), f.checkpointPath); err != nil {

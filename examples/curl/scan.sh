@@ -38,7 +38,6 @@ if [[ -f $checkpoint ]]; then
   read -r token cluster_id output_size history known_recoveries <"$checkpoint"
 fi
 (($(wc -c <"$output") >= output_size)) || exit_with_error "$output is shorter than its checkpoint says"
-truncate -s "$output_size" "$output"
 
 if [[ -z $token || ! -f $start_histories ]]; then
   # The scan needs every partition, so it waits for the history of each.
@@ -53,6 +52,8 @@ if [[ -z $token || ! -f $start_histories ]]; then
   done
   sync "$start_histories"
 fi
+# The output of an earlier scan stays until the cluster has answered.
+truncate -s "$output_size" "$output"
 
 is_done=false
 while [[ $is_done != true ]]; do

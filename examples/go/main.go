@@ -73,13 +73,14 @@ func scanToFile(ctx context.Context, endpoint, outputPath string, pageRecords in
 	if info, err := output.Stat(); err != nil || info.Size() < state.OutputSize {
 		return errors.Join(err, fmt.Errorf("%s is shorter than its checkpoint says", outputPath))
 	}
-	if err := output.Truncate(state.OutputSize); err != nil {
-		return err
-	}
 	if state.Start == nil {
 		if state.Start, err = fetchStartState(ctx, store); err != nil {
 			return err
 		}
+	}
+	// The output of an earlier scan stays until the cluster has answered.
+	if err := output.Truncate(state.OutputSize); err != nil {
+		return err
 	}
 
 	// The client retries through moves and failures, and ends the loop only at the end of the range.

@@ -3,12 +3,19 @@
 
 import argparse
 import json
+import os
 from base64 import b64encode
 from pathlib import Path
 
 from dask.delayed import delayed
 
 import telwick
+
+
+def sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
 
 
 def export_segment(endpoints: str, certs_directory: str | None, segment: telwick.Checkpoint, path: Path) -> int:
@@ -20,6 +27,8 @@ def export_segment(endpoints: str, certs_directory: str | None, segment: telwick
             for key, value, _ in page.records:
                 print(json.dumps({"key_base64": b64encode(key).decode(), "value_base64": b64encode(value).decode()}), file=output)
             record_count += len(page.records)
+        output.flush()
+        os.fsync(output.fileno())
     return record_count
 
 
@@ -29,12 +38,16 @@ def export_cluster(endpoints: str, certs_directory: str | None, output_directory
     output_directory.mkdir()
     unfinished_marker = output_directory / "_temporary"  # `telwick import` refuses a directory that has it.
     unfinished_marker.mkdir()
+    sync_directory(output_directory)
     record_counts = [
         delayed(export_segment)(endpoints, certs_directory, segment, output_directory / f"part-{index:05}.jsonl")
         for index, segment in segments.items()
     ]
     record_count: int = delayed(sum)(record_counts).compute(scheduler="processes", chunksize=1)
+    sync_directory(output_directory)
     unfinished_marker.rmdir()
+    sync_directory(output_directory)
+    sync_directory(output_directory.parent)
     return record_count
 
 

@@ -3,7 +3,9 @@
 
 import argparse
 import fcntl
+import multiprocessing
 import os
+import threading
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import count, islice
@@ -19,6 +21,17 @@ def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     os.fsync(descriptor)
     os.close(descriptor)
+
+
+def exit_with_parent() -> None:
+    """The workers of a pool would otherwise outlive a killed job."""
+
+    def wait_and_exit() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=wait_and_exit, daemon=True).start()
 
 
 def write_segment(options: argparse.Namespace, directory: Path, index: int) -> None:
@@ -46,17 +59,24 @@ def write_segment(options: argparse.Namespace, directory: Path, index: int) -> N
                     return
 
 
+def check_segment_count(directory: Path, segment_count: int) -> None:
+    if any(f"-of-{segment_count:04}-" not in path.name for path in directory.glob("*.parquet")):
+        raise SystemExit(f"{directory} was started with another number of --segments")
+
+
 def run_job(options: argparse.Namespace) -> None:
     """The output directory gets its name only when it is complete, so no query reads a part of it."""
     if options.output_directory.exists():
         raise SystemExit(f"{options.output_directory} exists already")
     directory = options.output_directory.with_name(options.output_directory.name + ".partial")
     directory.mkdir(exist_ok=True)
-    if any(f"-of-{options.segments:04}-" not in path.name for path in directory.glob("*.parquet")):
-        raise SystemExit(f"{directory} was started with another number of --segments")
-    with ProcessPoolExecutor(options.segments) as executor:
+    fcntl.flock(os.open(directory, os.O_RDONLY), fcntl.LOCK_EX)  # Wait for an earlier run.
+    check_segment_count(directory, options.segments)
+    with ProcessPoolExecutor(options.segments, initializer=exit_with_parent) as executor:
         list(executor.map(partial(write_segment, options, directory), range(options.segments)))
+    check_segment_count(directory, options.segments)  # A worker of a killed run may have finished a file since.
     directory.rename(options.output_directory)
+    sync_path(directory.parent)
 
 
 if __name__ == "__main__":

@@ -149,9 +149,9 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
         checkpoint = load_checkpoint(checkpoint_path)
         if output.seek(0, os.SEEK_END) < checkpoint["output_size"]:
             sys.exit(f"{output_path} is shorter than its checkpoint says")
-        output.truncate(checkpoint["output_size"])
         if not checkpoint["token"]:
             record_start_state(url, checkpoint)
+        output.truncate(checkpoint["output_size"])  # An earlier scan's output stays until the cluster has answered.
         reader = PageReader(url)
         is_done = False
         while not is_done:

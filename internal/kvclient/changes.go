@@ -110,3 +110,11 @@ func (c *Client) ScanChanges(ctx context.Context, options ParallelOptions, since
 	})
 	return since.Replace(handled.ListMarks()), err
 }
+
+// LimitToPrefix returns the part of p.Interval in which keys can have prefix, or an empty interval at its start.
+func (p *Page) LimitToPrefix(prefix []byte) position.Interval {
+	if matching := p.Interval.Intersect(position.OfPrefix(prefix)); !matching.IsEmpty() {
+		return matching
+	}
+	return position.Interval{Start: p.Interval.Start, End: p.Interval.Start}
+}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -221,8 +220,7 @@ func (c *Client) searchUptimes(ctx context.Context, listCandidates func() []*pb.
 		}
 		state.lastErr = fmt.Errorf("%w: %w", errNoWitness, err)
 		c.refreshDirectory()
-		_ = wakeup.Sleep(ctx, state.backoff.NextDelay(c.budget, err)) // The next line reports an ended ctx.
-		if err := c.checkInterruption(ctx, &state); err != nil {
+		if err := c.waitForRetry(ctx, &state); err != nil {
 			return err
 		}
 	}

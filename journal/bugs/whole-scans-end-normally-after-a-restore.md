@@ -15,3 +15,10 @@ A check of each page, as in `ScanPages`: it misses a loss in a finished interval
 `TestScanCommandWithASmallLimitFailsAfterARestoreOfEveryDisk`, `TestGRPCHistoriesShowARestoreOfEveryDisk`.
 
 **Cost.** One more small request to each partition for each `ScanParallel`, and nothing for a page. The end of a scan needs every partition of its range, also those that it has read.
+On three nodes with 128 partitions and four shared CPUs, these are the medians of four alternating runs:
+
+| Scan | Before, ms | After, ms |
+| --- | --- | --- |
+| One tag | 0.7–1.0 | 1.1–1.5 |
+| 1,000 records | 19–20 | 22–27 |
+| 1.5 million records | 98–103 | 92–108 |

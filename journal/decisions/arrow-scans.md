@@ -41,7 +41,13 @@ A process that waits for its next page has just finished a message, so a plain w
 The cost is that a batch's last bytes wait for the next batch. A handled failure completes the last batch and starts a message that it truncates, so a printed token is exact.
 A transport that cuts at an arbitrary byte can still hit a boundary, at about one in a million cuts for batches of a megabyte.
 
-No layout helps Polars with `columns`: every column would need bytes at the very end of each body. It is in the known issues.
+No layout helps Polars with `columns`: every column would need bytes at the very end of each body. Both cases are in the known issues, after these further prototypes:
+
+| Against | Prototype | Result |
+| --- | --- | --- |
+| Polars with `columns` | Declare each buffer to reach the end of its body | It reads only the bytes that it needs, and returns the rows |
+| | LZ4 compression; the format before 0.15 | The same |
+| A cut at a boundary | A dictionary that only the last message supplies | pyarrow refuses the whole stream too. It also accepts a schema alone, and every stream starts with one, so each has a prefix that passes for complete |
 
 ## Checkpoints
 

@@ -21,6 +21,7 @@ import (
 	grpcgzip "google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 
+	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -112,4 +113,16 @@ type nodeAddresses struct {
 	ID          json.RawMessage
 	Address     string
 	HTTPAddress string `json:"http_address"`
+}
+
+func TestCompressedScanRequestAdmitsTheLongestKeys(t *testing.T) {
+	runOnBothClusters(t, func(t *testing.T, c *testCluster) {
+		service := telwickv1.NewKeyValueClient(c.dialGRPC(t, 0, grpc.WithDefaultCallOptions(grpc.UseCompressor(grpcgzip.Name))))
+		prefix := "{longest}" + strings.Repeat("k", 4086)
+		_, err := service.Scan(t.Context(), &telwickv1.ScanRequest{
+			Prefix: []byte(prefix), StartKey: []byte(prefix + "a"), Contains: make([]byte, 1024),
+			Token: position.OfKey([]byte(prefix + "b")).Token(), End: position.OfKey([]byte(prefix + "c")).Token(),
+		})
+		require.NoError(t, err)
+	})
 }

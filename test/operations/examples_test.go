@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -81,6 +82,7 @@ func TestExamplesResumeAfterAKill(t *testing.T) {
 			}
 			checkExample(t, program, getAddress)
 			checkOverlappingRuns(t, program, getAddress)
+			checkRerunWithoutACluster(t, program)
 			checkLossBetweenRuns(t, program, getAddress, 1)
 			checkLossBetweenRuns(t, program, getAddress, 2)
 		})
@@ -220,4 +222,27 @@ func readOutputKeys(t *testing.T, outputPath string) (keys []string) {
 		keys = append(keys, string(record.Key))
 	}
 	return keys
+}
+
+// checkRerunWithoutACluster starts a new scan into the output of a finished one, at an address that never answers.
+func checkRerunWithoutACluster(t *testing.T, program string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	address, outputPath := listener.Addr().String(), filepath.Join(t.TempDir(), "records.jsonl")
+	if filepath.Ext(program) != "" {
+		address = "http://" + address
+	}
+	require.NoError(t, os.WriteFile(outputPath, []byte("finished\n"), 0o600))
+	rerun := exec.CommandContext(t.Context(), program, address, outputPath)
+	rerun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, rerun.Start())
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, syscall.Kill(-rerun.Process.Pid, syscall.SIGKILL))
+	require.Error(t, rerun.Wait())
+	content, err := os.ReadFile(outputPath)
+	require.NoError(t, err)
+	require.Equal(t, "finished\n", string(content))
 }

@@ -117,3 +117,20 @@ func TestChangeScanOfACutAcceptsAWatermarkThatARestoreHasLost(t *testing.T) {
 		require.Equal(c, map[string]string{"a": "old"}, c.records)
 	})
 }
+
+func TestChangePageOfATagClaimsNoOtherKey(t *testing.T) {
+	runWithChangeConsumer(t, func(c *changeConsumer) {
+		expected := position.OfPrefix([]byte(changePrefix))
+		page, err := c.connectGRPC().ScanChanges(c.Context(), &telwickv1.ScanChangesRequest{Prefix: []byte(changePrefix)})
+		require.NoError(c, err)
+		require.True(c, page.ListsAllKeys)
+		require.Equal(c, [2]string{expected.Start.Token(), expected.End.Token()}, [2]string{page.Start, page.End})
+		claimed := position.NewSet()
+		_, err = c.client.ScanChanges(c.Context(), client.ChangeOptions{Prefix: []byte(changePrefix), Workers: 1}, func(_ context.Context, page *client.ChangePage) error {
+			claimed.Add(page.Interval)
+			return nil
+		})
+		require.NoError(c, err)
+		require.Equal(c, []position.Interval{expected}, claimed.Intervals())
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/mirror"
+	"github.com/telwick/telwick/position"
 )
 
 // runChangeScans keeps a mirror up to date, and records what it holds after each page as an ordinary page.
@@ -15,7 +16,7 @@ func (w *workload) runChangeScans(ctx context.Context, thinkTimeFactor int) {
 	options := client.ChangeOptions{Prefix: []byte(pick(w.random, "", "", "", "{t0}", "k1"))}
 	for sleep(ctx, time.Duration(thinkTimeFactor)*drawDuration(w.random, w.config.MaxThinkTime)) {
 		options.PageRecords, options.Workers = pick(w.random, 1, 5, 0, 0), 1+w.random.IntN(4)
-		r := w.beginScan(client.ScanOptions{Prefix: options.Prefix})
+		r := w.beginScan(client.ScanOptions{Prefix: options.Prefix, Interval: new(position.OfPrefix(options.Prefix))})
 		r.scan.Name = "change " + r.scan.Name
 		var err error
 		options.Since, err = pick(w.random, w.clients...).ScanChanges(ctx, options, func(_ context.Context, page *client.ChangePage) error {

@@ -2,8 +2,10 @@ package arrowstream
 
 import (
 	"encoding/binary"
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
@@ -20,7 +22,11 @@ import (
 const maxFieldCount = 256
 
 // Field selects a top-level field of each value.
-type Field struct{ Name, Type string }
+type Field struct {
+	Name, Type string
+	// text is the argument that Name and Type are from, if that differs from Name.
+	text string
+}
 
 // fieldType appends JSON text other than null to a column, and returns false if the text has another type.
 type fieldType struct {
@@ -61,33 +67,52 @@ var fieldTypes = map[string]fieldType{
 	}},
 }
 
-// ParseFields parses NAME or NAME:TYPE for each field. The default type is string.
-func ParseFields(texts []string) ([]Field, error) {
-	if len(texts) > maxFieldCount {
-		return nil, fmt.Errorf("%d fields; the limit is %d", len(texts), maxFieldCount)
-	}
-	var fields []Field
-	for _, text := range texts {
-		field := Field{Name: strings.TrimSpace(text), Type: "string"}
-		if colon := strings.LastIndexByte(text, ':'); colon >= 0 {
-			field = Field{strings.TrimSpace(text[:colon]), strings.ToLower(strings.TrimSpace(text[colon+1:]))}
+// ParseFields parses lists of NAME or NAME:TYPE, each a line of CSV. The default type is string. Only a quoted name keeps the white space around it.
+func ParseFields(lists []string) (fields []Field, err error) {
+	for _, list := range lists {
+		reader := csv.NewReader(strings.NewReader(list))
+		texts, err := reader.Read()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
 		}
-		switch _, isKnown := fieldTypes[field.Type]; {
-		case !isKnown:
-			return nil, fmt.Errorf("field %q has the type %q; expected %s", field.Name, field.Type, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
-		case field.Name == "" || !utf8.ValidString(field.Name):
-			return nil, errors.New("a field name is empty or not UTF-8")
-		case slices.ContainsFunc(fields, func(other Field) bool { return other.getColumnName() == field.getColumnName() }):
-			return nil, fmt.Errorf("two fields have the column name %q", field.getColumnName())
+		lines := strings.Split(list, "\n")
+		for index, text := range texts {
+			line, column := reader.FieldPos(index)
+			if fields, err = appendField(fields, text, strings.HasPrefix(lines[line-1][column-1:], `"`)); err != nil {
+				return nil, err
+			}
 		}
-		fields = append(fields, field)
 	}
 	return fields, nil
 }
 
-// getColumnName avoids the names of the record's own columns.
+func appendField(fields []Field, text string, isQuoted bool) ([]Field, error) {
+	field := Field{Name: text, Type: "string"}
+	if colon := strings.LastIndexByte(text, ':'); colon >= 0 {
+		field = Field{Name: text[:colon], Type: strings.ToLower(strings.TrimSpace(text[colon+1:]))}
+	}
+	if !isQuoted {
+		field.Name = strings.TrimSpace(field.Name)
+	}
+	if text != field.Name {
+		field.text = text
+	}
+	switch _, isKnown := fieldTypes[field.Type]; {
+	case len(fields) == maxFieldCount:
+		return nil, fmt.Errorf("too many fields; the limit is %d", maxFieldCount)
+	case !isKnown:
+		return nil, fmt.Errorf("field %q has the type %q; expected %s", field.Name, field.Type, strings.Join(slices.Sorted(maps.Keys(fieldTypes)), ", "))
+	case field.Name == "" || !utf8.ValidString(field.Name):
+		return nil, errors.New("a field name is empty or not UTF-8")
+	case slices.ContainsFunc(fields, func(other Field) bool { return strings.EqualFold(other.getColumnName(), field.getColumnName()) }):
+		return nil, fmt.Errorf("two fields have the column name %q, whose letter case SQL ignores", field.getColumnName())
+	}
+	return append(fields, field), nil
+}
+
+// getColumnName avoids the names of the record's own columns, in any letter case.
 func (f Field) getColumnName() string {
-	if f.Name == keyColumn || f.Name == versionColumn {
+	if strings.EqualFold(f.Name, keyColumn) || strings.EqualFold(f.Name, versionColumn) {
 		return valueColumn + "_" + f.Name
 	}
 	return f.Name

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -30,13 +31,18 @@ type Options struct {
 
 // Writer writes one stream. Only BuildBatch is safe for concurrent use.
 type Writer struct {
-	options    Options
-	schema     *arrow.Schema
-	fieldNames []string
-	fieldTypes []fieldType
-	batches    sync.Pool
-	framer     *framer
-	stream     *ipc.Writer
+	options Options
+	schema  *arrow.Schema
+	// fieldNames holds the name of each field, and then the text of each field that textIndexes names.
+	fieldNames  []string
+	textIndexes []int
+	// isFieldPresent is true for each field that has a cell other than null in a written batch.
+	isFieldPresent []bool
+	hasRows        bool
+	fieldTypes     []fieldType
+	batches        sync.Pool
+	framer         *framer
+	stream         *ipc.Writer
 }
 
 // Batch holds a copy of some records until WriteBatch.
@@ -58,6 +64,12 @@ func NewWriter(output io.Writer, options Options) *Writer {
 		w.fieldNames, w.fieldTypes = append(w.fieldNames, field.Name), append(w.fieldTypes, fieldTypes[field.Type])
 		columns = append(columns, arrow.Field{Name: field.getColumnName(), Type: fieldTypes[field.Type].arrowType, Nullable: true})
 	}
+	for index, field := range options.Fields {
+		if field.text != "" && !slices.Contains(w.fieldNames, field.text) {
+			w.fieldNames, w.textIndexes = append(w.fieldNames, field.text), append(w.textIndexes, index)
+		}
+	}
+	w.isFieldPresent = make([]bool, len(options.Fields))
 	w.schema = arrow.NewSchema(append(columns, arrow.Field{Name: versionColumn, Type: arrow.PrimitiveTypes.Uint64}), nil)
 	w.stream = ipc.NewWriterWithPayloadWriter(w.framer, ipc.WithSchema(w.schema))
 	w.batches.New = func() any {
@@ -72,7 +84,7 @@ func NewWriter(output io.Writer, options Options) *Writer {
 
 func (w *Writer) hasValueColumn() bool { return !w.options.KeysOnly && len(w.options.Fields) == 0 }
 
-// BuildBatch takes records of less than 2 GiB. Its only error is ErrFieldType.
+// BuildBatch takes records of less than 2 GiB. It fails with ErrFieldType, or for a record that makes the name of a field ambiguous.
 func (w *Writer) BuildBatch(records []page.Record) (*Batch, error) {
 	batch := w.batches.Get().(*Batch)
 	batch.rowCount, batch.NonObjectCount = len(records), 0
@@ -90,7 +102,12 @@ func (w *Writer) BuildBatch(records []page.Record) (*Batch, error) {
 		} else if len(texts) > 0 && !jsonfields.Find(record.Value, w.fieldNames, texts) {
 			batch.NonObjectCount++
 		}
-		for index, text := range texts {
+		for offset, index := range w.textIndexes {
+			if field := &w.options.Fields[index]; texts[index] == nil && texts[len(values)+offset] != nil {
+				return nil, fmt.Errorf("the key %q has a field %q, and none named %q: to select the former, quote it and append its type", record.Key, field.text, field.Name)
+			}
+		}
+		for index, text := range texts[:len(w.options.Fields)] {
 			if !values[index].appendField(w.fieldTypes[index], text) {
 				field := w.options.Fields[index]
 				return nil, fmt.Errorf("%w: %q of the key %q is %.80s, expected %s; the type string accepts every value", ErrFieldType, field.Name, record.Key, text, field.Type)
@@ -107,7 +124,21 @@ func (w *Writer) WriteBatch(batch *Batch, metadata map[string]string) error {
 	for i := range arrays {
 		arrays[i] = batch.columns[i].newArray(batch.rowCount)
 	}
+	for index := range w.isFieldPresent {
+		w.isFieldPresent[index] = w.isFieldPresent[index] || batch.columns[1+index].nullCount < batch.rowCount
+	}
+	w.hasRows = w.hasRows || batch.rowCount > 0
 	return w.stream.Write(array.NewRecordBatchWithMetadata(w.schema, arrays, int64(batch.rowCount), arrow.MetadataFrom(metadata)))
+}
+
+// ListNullFields returns the names of the fields that are null in each written row, if there is a row.
+func (w *Writer) ListNullFields() (names []string) {
+	for index, isPresent := range w.isFieldPresent {
+		if w.hasRows && !isPresent {
+			names = append(names, w.fieldNames[index])
+		}
+	}
+	return names
 }
 
 // Close marks the stream as complete. It must not follow an error.

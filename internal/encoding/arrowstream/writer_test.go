@@ -2,6 +2,7 @@ package arrowstream
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"strings"
@@ -94,7 +95,7 @@ func TestFieldTypes(t *testing.T) {
 	} {
 		for index, typeName := range typeNames {
 			var output bytes.Buffer
-			writer := NewWriter(&output, Options{Fields: []Field{{"a", typeName}}})
+			writer := NewWriter(&output, Options{Fields: []Field{{Name: "a", Type: typeName}}})
 			var records []page.Record
 			var expected [][]any
 			for range 5 { // The bitmaps take more than one byte.
@@ -119,10 +120,14 @@ func TestFieldTypes(t *testing.T) {
 func TestParseFields(t *testing.T) {
 	fields, err := ParseFields([]string{"a", " b : INT64", "c:d:json", "version"})
 	require.NoError(t, err)
-	require.Equal(t, []Field{{"a", "string"}, {"b", "int64"}, {"c:d", "json"}, {"version", "string"}}, fields)
+	require.Equal(t, []Field{{"a", "string", ""}, {"b", "int64", " b : INT64"}, {"c:d", "json", "c:d:json"}, {"version", "string", ""}}, fields)
 	require.Equal(t, "value_version", NewWriter(io.Discard, Options{Fields: fields}).schema.Field(4).Name)
+	distinctNames := make([]string, maxFieldCount+1)
+	for index := range distinctNames {
+		distinctNames[index] = fmt.Sprint(index)
+	}
 	for expected, texts := range map[string][]string{
-		`has the type "int"`: {"a:int"}, "is empty": {"a", ""}, "two fields": {"key", "value_key"}, "the limit is": make([]string, maxFieldCount+1),
+		`has the type "int"`: {"a:int"}, "is empty": {"a,"}, "two fields": {"key", "value_key"}, "the limit is": distinctNames,
 	} {
 		_, err := ParseFields(texts)
 		require.ErrorContains(t, err, expected)

@@ -78,6 +78,9 @@ func (f *arrowFormat) finish(isComplete bool) error {
 	if f.nonObjectCount > 0 {
 		job.PrintNotice(f.notices, "values that are not JSON objects, and so have only null fields: %d", f.nonObjectCount)
 	}
+	if names := f.writer.ListNullFields(); isComplete && len(names) > 0 {
+		job.PrintNotice(f.notices, "fields that are null or absent in every value: %q; names are top-level and case-sensitive", names)
+	}
 	if isComplete {
 		return f.writer.Close()
 	}

@@ -73,12 +73,12 @@ func (g *Gateway) newChangeCall(ctx context.Context, request *telwickv1.ScanChan
 		},
 		changes: changes,
 		encode: func(p *kvclient.Page, _ pageMetadata, _ func()) (*[]byte, error) {
-			return encode(cursor.buildResponse(p))
+			return encode(cursor.buildResponse(p, request.Prefix))
 		},
 	}, nil
 }
 
-func (c changeCursor) buildResponse(p *kvclient.Page) *telwickv1.ScanChangesResponse {
+func (c changeCursor) buildResponse(p *kvclient.Page, prefix []byte) *telwickv1.ScanChangesResponse {
 	response := &telwickv1.ScanChangesResponse{Records: convertRecords(p.Records), Done: p.Done, ClusterId: p.ClusterID}
 	response.DeletedKeys, response.UnchangedKeys, response.ListsAllKeys = p.Deletions.SplitKeys()
 	mark := p.Watermark.ToMark(position.Interval{Start: c.pending.Interval.Start, End: p.Interval.End})
@@ -92,7 +92,8 @@ func (c changeCursor) buildResponse(p *kvclient.Page) *telwickv1.ScanChangesResp
 	default: // The earlier pages may hold writes that are lost.
 		mark.Version = 0
 	}
-	response.Start, response.End = c.pending.Interval.End.Token(), mark.Interval.End.Token()
+	matching := p.LimitToPrefix(prefix)
+	response.Start, response.End = matching.Start.Token(), matching.End.Token()
 	if p.Done || !p.Watermark.Interval.Contains(mark.Interval.End) {
 		response.Watermark = mark.FormatToken(c.scope)
 		mark.Interval.Start = mark.Interval.End

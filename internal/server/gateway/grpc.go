@@ -112,7 +112,7 @@ var grpcMethods = map[string]struct {
 	telwickv1.KeyValue_Delete_FullMethodName:        {"delete", wire.RoleWrite, maxUnleasedSize},
 	telwickv1.KeyValue_DeletePrefix_FullMethodName:  {"delete_prefix", wire.RoleWrite, maxUnleasedSize},
 	telwickv1.KeyValue_Batch_FullMethodName:         {"batch", wire.RoleWrite, maxGRPCRequestSize},
-	telwickv1.KeyValue_Scan_FullMethodName:          {"scan", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_Scan_FullMethodName:          {"scan", wire.RoleRead, 2 * maxUnleasedSize},
 	telwickv1.KeyValue_ScanChanges_FullMethodName:   {"changes", wire.RoleRead, 2 * maxUnleasedSize},
 	telwickv1.KeyValue_ListHistories_FullMethodName: {"histories", wire.RoleRead, maxUnleasedSize},
 	telwickv1.KeyValue_VerifyHistory_FullMethodName: {"histories", wire.RoleRead, 2 * maxUnleasedSize},

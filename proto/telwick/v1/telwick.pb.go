@@ -1945,10 +1945,10 @@ type ScanChangesResponse struct {
 	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// These keys are absent. Empty if lists_all_keys is set.
 	DeletedKeys [][]byte `protobuf:"bytes,2,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
-	// Every key of the page's interval is absent unless it is in records or unchanged_keys.
+	// Every key of the page's interval that has the prefix is absent unless it is in records or unchanged_keys.
 	ListsAllKeys  bool     `protobuf:"varint,3,opt,name=lists_all_keys,json=listsAllKeys,proto3" json:"lists_all_keys,omitempty"`
 	UnchangedKeys [][]byte `protobuf:"bytes,4,rep,name=unchanged_keys,json=unchangedKeys,proto3" json:"unchanged_keys,omitempty"`
-	// The page's interval, as tokens of Scan.
+	// The page's interval, as tokens of Scan. If prefix has a whole {tag}, every key in it has that prefix.
 	Start string `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	End   string `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	// If not empty, it covers the pages since the previous watermark. Together they replace since.

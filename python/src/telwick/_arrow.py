@@ -15,12 +15,17 @@ from typing import IO, TYPE_CHECKING
 from ._cut import Cut, get_cut_id
 from ._encoding import encode_contains, encode_key
 from ._errors import Error, IncompleteScanError
+from ._read_ahead import ReadAheadLimiter, close_at_exit
 
 if TYPE_CHECKING:
     import pyarrow
 
 _EXIT_INVALID = 2
 _EXIT_TIMEOUT_SECONDS = 10.0
+_SECOND_READ_MESSAGE = (
+    "the scan can be read only once: call scan_batches again, or keep the table of read_all. "
+    "DuckDB reads it twice for PIVOT and some window functions: run those on a table from CREATE TABLE AS SELECT"
+)
 _logger = logging.getLogger("telwick")
 
 
@@ -47,8 +52,6 @@ def scan_batches(
     segment is (index, count). checkpoint is from BatchScan.get_checkpoint of a scan with the same selection.
     arguments are further flags of `telwick scan`, such as ["--max-rate", "50000"].
     """
-    if isinstance(fields, Mapping):
-        fields = [f"{name}:{type_name}" for name, type_name in fields.items()]
     if isinstance(fields, str) or isinstance(arguments, str):
         raise TypeError("fields or arguments is a str: expected a sequence of them")
     flags = {
@@ -56,7 +59,7 @@ def scan_batches(
         "from": export,
         "prefix": encode_key(prefix) or None,
         "contains": encode_contains(contains) or None,
-        "fields": None if fields is None else ",".join('"' + field.replace('"', '""') + '"' for field in fields),
+        "fields": None if fields is None else _format_fields(fields),
         "keys-only": "true" if keys_only else None,
         "segment": None if segment is None else "{:d}/{:d}".format(*segment),
         "cut": None if cut is None else get_cut_id(cut),
@@ -65,6 +68,17 @@ def scan_batches(
     }
     options = [f"--{name}={os.fsdecode(value)}" for name, value in flags.items() if value is not None]
     return BatchScan([_find_executable(executable), "scan", *options, *arguments, "--format=arrow"], checkpoint or "")
+
+
+def _format_fields(fields: Sequence[str] | Mapping[str, str]) -> str:
+    """Quoted names keep the white space around them. Those of a sequence, as from "a, b".split(","), should not."""
+
+    def quote_text(text: str) -> str:
+        return '"' + text.replace('"', '""') + '"'
+
+    if isinstance(fields, Mapping):
+        return ",".join(quote_text(f"{name}:{type_name}") for name, type_name in fields.items())
+    return ",".join(quote_text(text) if not text or set(text) & set(',"\r\n') else text for text in fields)
 
 
 def _find_executable(executable: str | os.PathLike[str]) -> str:
@@ -124,6 +138,8 @@ class BatchScan:
         self._release()
 
     def __iter__(self) -> Iterator["pyarrow.RecordBatch"]:
+        if self._is_done:
+            raise Error(_SECOND_READ_MESSAGE)
         return self
 
     def __next__(self) -> "pyarrow.RecordBatch":
@@ -195,12 +211,23 @@ class BatchScan:
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         import pyarrow
 
-        return pyarrow.RecordBatchReader.from_batches(self.schema, self._read_once()).__arrow_c_stream__(requested_schema)
+        stream = self._read_for_library(threading.get_ident())
+        close_at_exit(stream, self.close)
+        return pyarrow.RecordBatchReader.from_batches(self.schema, stream).__arrow_c_stream__(requested_schema)
+
+    def _read_for_library(self, opening_thread_id: int) -> Iterator["pyarrow.RecordBatch"]:
+        import pyarrow
+
+        limiter = ReadAheadLimiter(pyarrow.total_allocated_bytes)
+        for batch in self._read_once():
+            yield batch
+            if threading.get_ident() != opening_thread_id:
+                limiter.wait_for_memory(lambda: self._failure is not None)
 
     def _read_once(self) -> Iterator["pyarrow.RecordBatch"]:
         """A second query, or a second use in one query, would otherwise get only the batches that the first has left."""
         if not self._first_reader_lock.acquire(blocking=False) or self._ends_by_start:
-            raise Error("the scan can be read only once: call scan_batches again, or keep the table of read_all")
+            raise Error(_SECOND_READ_MESSAGE)
         yield from self
 
 

@@ -69,9 +69,11 @@ def _encode_mutations(mutations: Iterable[_Element]) -> list[dict[str, str | boo
         fields: dict[str, str | bool]
         if isinstance(mutation, Mutation):
             key, value, fields = mutation.key, mutation.value, _encode_options(mutation)
-        else:
+        elif isinstance(mutation, tuple | list):  # A dict or a str of two elements would unpack too.
             key, value = mutation
             fields = {"delete": True} if value is None else {}
+        else:
+            raise TypeError(f"a mutation has the type {type(mutation).__name__}: expected a Mutation or a (key, value) tuple")
         key = encode_key(key)
         fields["key"], size = encode_base64(key), size + len(key)
         if value is not None:

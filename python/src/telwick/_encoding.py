@@ -6,8 +6,13 @@ from ._limits import MAX_CONTAINS_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limi
 
 
 def encode_text(content: bytes | str) -> bytes:
+    if isinstance(content, str):
+        return content.encode()
     # memoryview raises TypeError for None or an int, which must not become an empty or zero-filled value.
-    return content.encode() if isinstance(content, str) else bytes(memoryview(content))
+    view = memoryview(content)
+    if view.ndim != 1 or view.itemsize != 1:  # A NumPy number is a buffer too.
+        raise TypeError(f"a key or value has the type {type(content).__name__}: expected bytes or str")
+    return bytes(view)
 
 
 def encode_key(key: bytes | str) -> bytes:
