@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -297,5 +298,34 @@ func TestRefusedResumeOfAFinishedCopyLeavesNoLock(t *testing.T) {
 			require.Zero(c, c.countLocksByState()[pb.LockState_LOCK_STATE_HELD])
 		})
 		require.NotZero(c, refusalCount)
+	})
+}
+
+// The predecessor copies the lost write after its successor has read the lock, as during a long count of deletions.
+func TestTakeoverKeepsAWriteThatTheSourceLosesDuringItsCount(t *testing.T) {
+	runWithEmptyDestination(t, func(c *copyFixture) {
+		restoreSource := c.source.SnapshotDisks()
+		first, _ := c.startCopy(c.NewJobClient(), c.newCopyOptions("job", true))
+		time.Sleep(10 * time.Second)
+		counting, resumed := make(chan struct{}), make(chan struct{})
+		reportCounting := sync.OnceFunc(func() { close(counting) })
+		var destination *kvclient.Client
+		destination = c.NewJobClientOn(checkedNetwork{c.Network.StartHost("successor"), func() error {
+			if destination.Stats().PageRequests > 0 {
+				reportCounting()
+				<-resumed
+			}
+			return nil
+		}})
+		second := startInBackground(func() error {
+			return copyBetween(c.NewTimeoutContext(5*time.Minute), c.source.NewJobClient(), destination, c.newCopyOptions("job", true))
+		})
+		<-counting
+		c.putAndWait("lost", "only copy")
+		restoreSource()
+		require.Error(c, <-first)
+		close(resumed)
+		require.ErrorContains(c, <-second, "the source was recovered or restored")
+		require.Equal(c, "only copy", c.readValues()["lost"])
 	})
 }

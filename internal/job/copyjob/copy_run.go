@@ -166,6 +166,9 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.planDeletions(ctx, isUnguarded); err != nil {
 		return err
 	}
+	if err := r.recheckSourceHistory(ctx, locks); err != nil {
+		return err
+	}
 	if err := r.checkpoint.file.CheckWritable(); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -177,6 +178,22 @@ func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.Write
 			"as in the interval %s: export the destination, and then pass --overwrite once", archive.FormatInterval(lock.Interval()))
 	}
 	return err
+}
+
+// recheckSourceHistory follows the count of deletions, during which a predecessor that holds one of inspected may have copied more.
+// The monitor then has those writes too, so that the acquisition drops none from the lock.
+func (r *copyRun) recheckSourceHistory(ctx context.Context, inspected []*pb.WriteLock) error {
+	if !r.options.Delete || !slices.ContainsFunc(inspected, r.lock.isOwn) {
+		return nil
+	}
+	locks, _, err := r.destination.FetchLocks(ctx, r.options.Segment.Interval())
+	if err != nil {
+		return fmt.Errorf("destination: %w", err)
+	}
+	if err := job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, locks, r.lock.checkSourceHistory); err != nil {
+		return err
+	}
+	return r.sourceMonitor.Check(ctx)
 }
 
 // decodeSourceHistory returns an empty set if lock has no history.
