@@ -56,6 +56,7 @@ func TestAuditDoesNotTakeAnUnavailablePartitionForOneWithoutHolds(t *testing.T) 
 		require.False(t, report.IsComplete)
 
 		c.StartNodes(stoppedIDs...)
+		c.WaitForHealthyPartitions()
 		report, err = runAudit()
 		require.NoError(t, err)
 		require.EqualValues(t, 1, report.CountFindings())
