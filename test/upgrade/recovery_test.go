@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/loss"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -77,6 +79,20 @@ func TestReleasedClientTakesNoAbandonedIntervalForEmpty(t *testing.T) {
 		}
 		client.requireSuccess(t, cluster, "partition", "list")
 	}
+}
+
+func TestStatusOfTheThirdReleaseListsARecovery(t *testing.T) {
+	t.Parallel()
+	third, current := getRelease(t, release.Third), getCurrentBuild(t)
+	cluster := startRecoveryCluster(t, current, 4)
+	failPower(t, cluster, cluster.LocatePartition(t, "key").Replicas[0])
+	current.requireSuccess(t, cluster, "cluster", "recover", "--yes")
+	require.NotEmpty(t, getStatus(t, cluster, current).Recoveries)
+	var violation error
+	if len(getStatus(t, cluster, third).Recoveries) == 0 {
+		violation = errors.New("the status of release 0.3.0 lists no recovery")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestRecoveriesOfTheReleaseStayListedAfterAnother(t *testing.T) {
