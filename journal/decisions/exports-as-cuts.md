@@ -46,6 +46,7 @@ so two processes cannot decide differently. Each file records the cut that all o
 path that the code has taken. That covers segments from separate directories, a pass of an earlier release, and a file that was exported again, with no case of their own.
 
 The cost: JSON Lines have no layers, so a pass that takes longer than cuts survive never finishes. The command stops after 10 attempts.
+That now holds only for a writer that cannot decrypt its files; the others [rewrite native updates](../bugs/json-lines-export-outlasts-its-cuts.md).
 
 ## One lifecycle
 

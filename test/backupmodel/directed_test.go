@@ -73,7 +73,8 @@ func TestIncrementInAVersionedBucketPublishesTheFragmentsOfAnAbortedFile(t *test
 func TestVoidedUpdateIsKeptIfTheClusterHasLostItsWrites(t *testing.T) {
 	t.Parallel()
 	runWorld(t, encryption.OutputKeys{}, func(w *world) {
-		kind, loseCuts := exportKind{format: archive.FormatNative}, w.prepareLostCuts()
+		kind := exportKind{format: archive.FormatNative}
+		loseCuts := w.prepareLostCuts(kind)
 		restoreDisks := (&recoverytest.Cluster{Cluster: w.Cluster}).SnapshotDisks()
 		w.writeExport("proof-of-readiness")
 		p := w.startExport(kind, 0, processOptions{beforeRequest: loseCuts, pause: func(_ int, request blobtest.Request) bool {

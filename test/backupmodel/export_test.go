@@ -26,15 +26,28 @@ type exportKind struct {
 	format        archive.Format
 	segmentCount  int
 	isIncremental bool
+	// keepsUpdateCut lets the first update finish the export.
+	keepsUpdateCut bool
+}
+
+// getLastUpdateName returns the manifest of segment 0 in the update that finishes the export.
+func (k exportKind) getLastUpdateName() string {
+	switch {
+	case k.keepsUpdateCut:
+		return "segment-update-01-0000.json"
+	case k.format == archive.FormatJSONLines:
+		return "segment-update-03-0000.json"
+	}
+	return "segment-update-02-0000.json"
 }
 
 func forEachExportKind(t *testing.T, test func(w *world, kind exportKind)) {
 	t.Parallel()
 	for name, kind := range map[string]exportKind{
-		"native":              {format: archive.FormatNative},
-		"increment segments":  {format: archive.FormatNative, segmentCount: 2, isIncremental: true},
-		"JSON Lines":          {format: archive.FormatJSONLines},
-		"JSON Lines segments": {format: archive.FormatJSONLines, segmentCount: 2},
+		"native":             {format: archive.FormatNative},
+		"increment segments": {format: archive.FormatNative, segmentCount: 2, isIncremental: true},
+		"JSON Lines":         {format: archive.FormatJSONLines, keepsUpdateCut: true},
+		"rewritten segments": {format: archive.FormatJSONLines, segmentCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +79,7 @@ func (w *world) runExport(kind exportKind, beforeRequest func(blobtest.Request))
 
 // prepareLostCuts empties the subject. It returns a hook by which the pass and the first update lose their cuts beside writes, so that a second update
 // finishes the export.
-func (w *world) prepareLostCuts() func(blobtest.Request) {
+func (w *world) prepareLostCuts(kind exportKind) func(blobtest.Request) {
 	w.restoreSnapshot(subject, nil)
 	w.deleteCuts()
 	w.replaceHolds()
@@ -82,6 +95,9 @@ func (w *world) prepareLostCuts() func(blobtest.Request) {
 		{blobtest.VerbPut, regexp.MustCompile(`^segment-update-01\.json`), func() { w.writeKeys(keyCount) }},
 		{blobtest.VerbCreate, regexp.MustCompile(`^data-1000\d01\d{8}-`), w.deleteCuts},
 		{blobtest.VerbPut, regexp.MustCompile(`^segment-update-01-0000\.json`), func() { w.writeKeys(8); w.addHolds() }},
+	}
+	if kind.keepsUpdateCut {
+		steps = steps[:1]
 	}
 	return func(request blobtest.Request) {
 		act := func() {}
@@ -108,7 +124,7 @@ func (w *world) recordKills(kind exportKind) (kills []snapshot) {
 			kills = append(kills, files)
 		}
 	}
-	loseCuts := w.prepareLostCuts()
+	loseCuts := w.prepareLostCuts(kind)
 	for _, err := range w.runExport(kind, func(request blobtest.Request) {
 		if loseCuts(request); request.IsChange() {
 			addSnapshot()
@@ -117,7 +133,7 @@ func (w *world) recordKills(kind exportKind) (kills []snapshot) {
 		require.NoError(w, err)
 	}
 	addSnapshot()
-	require.True(w, slices.ContainsFunc(kills, func(files snapshot) bool { return files["segment-update-02.json"] != nil }), "the export needs two updates")
+	require.True(w, slices.ContainsFunc(kills, func(files snapshot) bool { return files[kind.getLastUpdateName()] != nil }), "the export needs its updates")
 	return kills
 }
 
@@ -168,7 +184,7 @@ var manifestRequest = blobtest.Request{Verb: blobtest.VerbPut, Name: archive.Man
 // checkPause pauses segment 0 at its request with pauseNumber, and returns that request, or zero if there is none. The process continues once its
 // successor has reached successorPause, and then the successor does.
 func (w *world) checkPause(kind exportKind, pauseNumber int, successorPause pausePoint) blobtest.Request {
-	loseCuts := w.prepareLostCuts()
+	loseCuts := w.prepareLostCuts(kind)
 	first := w.startExport(kind, 0, processOptions{pause: pauseAtNumber(pauseNumber), beforeRequest: loseCuts})
 	processes := []*process{first}
 	if kind.segmentCount > 0 {
@@ -223,7 +239,7 @@ func TestReadersOfAnExportAgreeAfterEachKillAndEachDamage(t *testing.T) {
 		finished := kills[len(kills)-1]
 		withoutManifests := maps.Clone(finished)
 		maps.DeleteFunc(withoutManifests, func(name string, _ []byte) bool { return strings.HasPrefix(name, "manifest") })
-		lastUpdateIndex := slices.IndexFunc(kills, func(files snapshot) bool { return files["segment-update-02-0000.json"] != nil })
+		lastUpdateIndex := slices.IndexFunc(kills, func(files snapshot) bool { return files[kind.getLastUpdateName()] != nil })
 		damagedIndexes := []int{lastUpdateIndex, w.drawNumber(len(kills)), len(kills) - 1, len(kills)}
 		w.clearCluster()
 		decoded := map[string]state{}

@@ -2,9 +2,11 @@ package jobrecovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,12 +17,14 @@ import (
 	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/encryption"
 	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/verifyjob"
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 func (c *recoveryCluster) exportSegment(ctx context.Context, location string, options exportjob.ExportOptions) error {
@@ -99,12 +103,36 @@ func TestExportFinishesIfItsFirstUpdateOutlastsMaxCutAge(t *testing.T) {
 }
 
 func TestJSONLinesExportFinishesIfItsPassOutlastsMaxCutAge(t *testing.T) {
+	for _, segmentCount := range []int{0, 2} {
+		recoverytest.Run(t, 3, func(c *recoveryCluster) {
+			location := c.TempDir()
+			require.NoError(c, errors.Join(c.exportWithShortCuts(c.Context(), location, archive.FormatJSONLines, segmentCount, nil)...))
+			export := c.requireExportEqualsCluster(location)
+			assert.Equal(c, len(c.readValues()), strings.Count(jobtest.ReadMatchingFiles(c.T, filepath.Join(location, "data-*")), "\n"))
+
+			increment := c.TempDir()
+			require.NoError(c, c.exportSegment(c.Context(), increment, exportjob.ExportOptions{Format: archive.FormatNative, Base: export}))
+			assert.Zero(c, c.requireExportEqualsCluster(increment).RecordCount, "the export has its watermarks")
+		})
+	}
+}
+
+func TestJSONLinesExportWithoutItsIdentityFinishesIfItsPassOutlastsMaxCutAge(t *testing.T) {
 	recoverytest.Run(t, 3, func(c *recoveryCluster) {
-		errs := c.exportWithShortCuts(c.Context(), c.TempDir(), archive.FormatJSONLines, 0, nil)
-		if errs[0] != nil {
-			require.ErrorContains(c, errs[0], "max-cut-age")
+		require.NoError(c, c.Admin.SetSetting(c.Context(), "max-cut-age", "15s"))
+		recipients := encryption.Recipients{testcluster.GenerateKeyPair(c).Recipient}
+		jobKey, err := encryption.GenerateJobKey(recipients)
+		require.NoError(c, err)
+		directory, err := blob.Open(c.Context(), c.TempDir(), time.Minute)
+		require.NoError(c, err)
+		output, err := encryption.NewOutput(directory, encryption.OutputKeys{Recipients: recipients, JobRecipients: jobKey.ListRecipients(), Identities: jobKey})
+		require.NoError(c, err)
+		options := exportjob.ExportOptions{Format: archive.FormatJSONLines, Workers: 1, Process: newJobProcess(0, 0)}
+		options.Limiter = ratelimit.New(1)
+		if _, err = exportjob.Export(c.Context(), c.Store, output, options); err != nil {
+			require.ErrorContains(c, err, "max-cut-age")
 		}
-		knownissue.ExpectFailure(c, errs[0])
+		knownissue.ExpectFailure(c, err)
 	})
 }
 

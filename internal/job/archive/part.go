@@ -24,7 +24,7 @@ func (u *Unfinished) startPart(ctx context.Context, id partID, header Header) (*
 	session := newSession(view, header)
 	session.segment, session.baseSequence = u.getSegment(id.segmentIndex), id.getBaseSequence()
 	session.Header.Watermarks = clipWatermarks(header.Watermarks, interval)
-	checkResume := func(existing Header) error { return u.checkMember("checkpoints", existing) }
+	checkResume := func(existing Header) error { return u.checkMember("checkpoints", existing, header.Format) }
 	if id.updateNumber == 0 { // Another update replaces one that has lost a file.
 		if err := u.reopenIfDamaged(ctx, session, view, checkResume); err != nil {
 			return nil, err

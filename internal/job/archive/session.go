@@ -74,6 +74,8 @@ type Session struct {
 	Files []File
 	// CutID is the File.CutID of new files. It may change only while no file is open.
 	CutID string
+	// InheritedMarks, unless it is nil, gives the watermarks of new files, whose pages are not from a cluster.
+	InheritedMarks watermark.Marks
 	// SkipsDeletedKeyCount is for an increment that cannot read the keys of its base.
 	SkipsDeletedKeyCount bool
 }
@@ -110,7 +112,8 @@ func (s *Session) CreateFile(start position.Position) (*FileWriter, error) {
 	file := File{Name: name, Interval: position.Interval{Start: start, End: start}, CutID: s.CutID}
 	writer := &FileWriter{
 		file: file, index: index, format: s.Header.Format, output: output, checksum: xxh3.New(),
-		isIncremental: s.Header.IsIncremental() || s.getUpdateNumber() > 0, countsDeletedKeys: s.Header.IsIncremental() && !s.SkipsDeletedKeyCount,
+		inheritedMarks: s.InheritedMarks,
+		isIncremental:  s.Header.IsIncremental() || s.getUpdateNumber() > 0, countsDeletedKeys: s.Header.IsIncremental() && !s.SkipsDeletedKeyCount,
 	}
 	writer.startFragment()
 	return writer, nil

@@ -239,11 +239,11 @@ func clipWatermarks(watermarks *watermark.Set, interval position.Interval) *wate
 	return clipped
 }
 
-// checkMember refuses the document called name if its header is that of another export. Segments that were
+// checkMember refuses the document called name if its header is that of another export, or lacks format. Segments that were
 // written to different directories have different start times.
-func (u *Unfinished) checkMember(name string, header Header) error {
+func (u *Unfinished) checkMember(name string, header Header, format Format) error {
 	own := &u.header
-	if header.ClusterID != own.ClusterID || header.Format != own.Format || header.SegmentCount != own.SegmentCount || header.Watermarks == nil ||
+	if header.ClusterID != own.ClusterID || header.Format != format || header.SegmentCount != own.SegmentCount || header.Watermarks == nil ||
 		!bytes.Equal(header.Prefix, own.Prefix) || header.Base.ManifestSHA256 != own.Base.ManifestSHA256 {
 		return newRefusal("%s holds %s of another export: choose a new --output", u.store, name)
 	}

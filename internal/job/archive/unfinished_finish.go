@@ -17,6 +17,8 @@ type Result struct {
 	Manifest *Manifest
 	// HasGaps is set if JSON Lines parts have stopped because their cut was lost.
 	HasGaps bool
+	// CanRewrite is set if the native updates of an export of JSON Lines have reached Manifest.Cut. They count as gaps.
+	CanRewrite bool
 	// IsFinal is set if a process has ruled out an update, and may be writing Manifest.
 	IsFinal bool
 	// SupersededWatermarks are those of the parts that Manifest does not continue, and whose files its writer deletes.
@@ -28,10 +30,13 @@ type Result struct {
 	baseNumbers []int
 }
 
+// HasUpdates reports whether any update has been planned.
+func (r *Result) HasUpdates() bool { return r.updateNumber > 0 }
+
 // ReadResult requires that every pass is finished, and every part of the update with updateNumber, which is the last one or 0.
 // It returns a *LostFileError if the result needs a file that a pass has lost.
 func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result, error) {
-	manifest, err := u.joinParts(ctx, 0)
+	manifest, err := u.joinParts(ctx, 0, u.header.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -63,37 +68,40 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 			break // That also voids the later ones.
 		}
 		manifest.applyUpdate(update.Manifest)
-		if lastFiles = update.Files; manifest.Format == FormatNative {
+		if lastFiles = update.Files; update.Format == FormatNative {
 			result.baseNumbers = append(result.baseNumbers, update.number)
 		}
 	}
 	result.HasGaps = !FindMissing(manifest.Files).IsEmpty()
-	manifest.IsConsistent = manifest.Cut != nil && !result.HasGaps &&
-		manifest.HasHoldsOf(manifest.Cut.ID, position.All()) && findLostFile(manifest.ListHoldFiles(), listing) == nil &&
+	isCut := manifest.Cut != nil && manifest.HasHoldsOf(manifest.Cut.ID, position.All()) && findLostFile(manifest.ListHoldFiles(), listing) == nil &&
 		!slices.ContainsFunc(lastFiles, func(file File) bool { return file.CutID != manifest.Cut.ID })
+	manifest.IsConsistent, result.CanRewrite = isCut && !result.HasGaps, isCut && manifest.Format == FormatJSONLines && len(result.baseNumbers) > 0
 	return result, u.checkPassFiles(manifest.Files, listing)
 }
 
-// readUpdates returns the last update up to number, after those on which it builds. It returns none if that one is native, and
-// follows other passes than those of result. It sets result.IsFinal.
+// readUpdates returns the last update up to number, after those on which it builds. It returns none if the export is native, and
+// that one follows other passes than those of result. It sets result.IsFinal.
 func (u *Unfinished) readUpdates(ctx context.Context, result *Result, number int) (updates []joinedUpdate, err error) {
 	if number == 0 {
 		return nil, nil
 	}
 	plan, err := u.readUpdatePlan(ctx, number)
-	if err != nil || !u.isOwnPlan(plan) || (plan.PassID != result.passID && plan.Format == FormatNative) {
+	if err != nil || !u.isOwnPlan(plan) || (plan.PassID != result.passID && u.header.Format == FormatNative) {
 		return nil, err
 	}
 	previousNumber := slices.Max(append(plan.BaseNumbers, 0))
-	if plan.IsFinal {
+	switch {
+	case plan.IsFinal:
 		result.IsFinal, previousNumber = true, number-1
-	} else if previousNumber >= number {
+	case plan.IsRewrite:
+		previousNumber = 0
+	case previousNumber >= number:
 		return nil, newCorruptionError(formatUpdatePlanName(number), "it builds on update %d", previousNumber)
 	}
 	if updates, err = u.readUpdates(ctx, result, previousNumber); err != nil || plan.IsFinal {
 		return updates, err
 	}
-	joined, err := u.joinParts(ctx, number)
+	joined, err := u.joinParts(ctx, number, plan.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +117,7 @@ func (u *Unfinished) addVoidedWatermarks(ctx context.Context, result *Result) er
 		plan, err := u.readUpdatePlan(ctx, number)
 		if err == nil && !plan.IsFinal && u.isOwnPlan(plan) && plan.PassID != result.passID {
 			var update *Manifest
-			if update, err = u.joinParts(ctx, number); err == nil {
+			if update, err = u.joinParts(ctx, number, plan.Format); err == nil {
 				voided = append(voided, update.Watermarks)
 			}
 		}
@@ -132,9 +140,11 @@ type joinedUpdate struct {
 // applyUpdate takes the manifest of an update that covers the interval of m.
 func (m *Manifest) applyUpdate(update *Manifest) {
 	m.Cut, m.HoldFiles = update.Cut, update.HoldFiles
-	if m.Format == FormatJSONLines {
+	if update.Format == FormatJSONLines {
 		m.Files, m.RecordCount = update.Files, update.RecordCount
 		return
+	} else if m.Format == FormatJSONLines {
+		m.Files, m.RecordCount = nil, 0
 	}
 	m.FormatVersion, m.EarlierUpdates, m.UpdateFiles = updateVersion, m.listUpdates(), update.Files
 	m.DeletedKeyCount = sumDeletedKeys(m.listOwnFiles())
@@ -149,7 +159,7 @@ func (u *Unfinished) listManifestNames(updateNumber int) []string {
 }
 
 // joinParts returns one manifest for the passes of all segments, or for the parts of one update.
-func (u *Unfinished) joinParts(ctx context.Context, updateNumber int) (*Manifest, error) {
+func (u *Unfinished) joinParts(ctx context.Context, updateNumber int, format Format) (*Manifest, error) {
 	if updateNumber == 0 && u.whole != nil {
 		return u.buildWholePass(), nil
 	}
@@ -159,10 +169,10 @@ func (u *Unfinished) joinParts(ctx context.Context, updateNumber int) (*Manifest
 		return nil, err
 	}
 	header, endTime := u.header, u.header.StartTime
-	header.Watermarks, header.HoldFiles = &watermark.Set{}, nil
+	header.Format, header.Watermarks, header.HoldFiles = format, &watermark.Set{}, nil
 	var files []File
 	for index, part := range parts {
-		if err := u.checkMember(names[index], part.Header); err != nil {
+		if err := u.checkMember(names[index], part.Header, format); err != nil {
 			return nil, err
 		}
 		header.Watermarks.Append(part.Watermarks, u.getSegment(index).Interval())

@@ -17,6 +17,7 @@ import (
 // An update brings the passes, which have not all read one cut, up to a cut that was made after them. A native
 // update has the changes since the previous one, which has read on without its cut, or else since the passes. So
 // updates get shorter until one fits into the life of a cut. One of JSON Lines has every record, and only the last counts.
+// An export of JSON Lines can also have native updates, which start from no record. A rewrite then stores their result as JSON Lines.
 //
 // Its plan is created only once every part before it is finished, and a finished part never changes unless it loses
 // a file. So every process finds the same result. If that is no cut, the next step depends on --allow-inconsistent, and the
@@ -27,6 +28,20 @@ const (
 	updatePlanPrefix = segmentManifestPrefix + "update-"
 	// updateVersion is the format version of a manifest with update_files, of a plan, and of the manifest of a part.
 	updateVersion = 4
+	// rewriteVersion is that of the plan of a rewrite, or of a native update in an export of JSON Lines.
+	rewriteVersion = 6
+)
+
+// UpdateKind says what the parts of an update read and store.
+type UpdateKind int
+
+const (
+	// UpdateNative stores the changes since the previous native update, or since the native passes.
+	UpdateNative UpdateKind = iota
+	// UpdateJSONLines stores every record of the cluster.
+	UpdateJSONLines
+	// UpdateRewrite stores every record of the previous native updates as JSON Lines. It needs no cut that still exists.
+	UpdateRewrite
 )
 
 var updatePlanName = regexp.MustCompile(`^` + updatePlanPrefix + `(\d\d)\.json$`)
@@ -58,6 +73,8 @@ type updatePlan struct {
 	PassID string `json:"pass_id"`
 	// BaseNumbers holds the updates whose files precede those of this one, in order.
 	BaseNumbers []int `json:"base_updates,omitempty"`
+	// IsRewrite marks an UpdateRewrite. Once it is finished, its base updates no longer matter.
+	IsRewrite bool `json:"rewrite,omitempty"`
 	// IsFinal marks the decision to write the manifest of the previous result, in place of an update.
 	IsFinal bool `json:"final,omitempty"`
 }
@@ -93,13 +110,20 @@ func (u *Unfinished) isPassReplaced(ctx context.Context) (bool, error) {
 	return err == nil && u.isOwnPlan(plan), err
 }
 
-// PlanUpdate starts the update that follows result, unless another process has done so. cut may be nil.
-func (u *Unfinished) PlanUpdate(ctx context.Context, result *Result, cut *Cut, watermarks *watermark.Set) (isPlanned bool, err error) {
+// PlanUpdate starts the update that follows result, unless another process has done so. cut may be nil, and is that of result for a rewrite.
+func (u *Unfinished) PlanUpdate(ctx context.Context, result *Result, kind UpdateKind, cut *Cut, watermarks *watermark.Set) (isPlanned bool, err error) {
 	if result.updateNumber == maxUpdateNumber {
 		return false, newRefusal("the export in %s has lost %d cuts: choose a new --output", u.store, maxUpdateNumber)
 	}
-	plan := updatePlan{Header: u.header, BaseNumbers: result.baseNumbers}
+	plan := updatePlan{Header: u.header, BaseNumbers: result.baseNumbers, IsRewrite: kind == UpdateRewrite}
 	plan.Cut, plan.Watermarks = cut, watermarks
+	switch kind {
+	case UpdateNative:
+		plan.Format = FormatNative
+	case UpdateJSONLines:
+		plan.BaseNumbers = nil
+	case UpdateRewrite:
+	}
 	return u.createPlan(ctx, result, plan)
 }
 
@@ -120,6 +144,9 @@ func (u *Unfinished) RuleOutUpdate(ctx context.Context, result *Result) (isFinal
 // createPlan reports whether plan has become the one that follows result.
 func (u *Unfinished) createPlan(ctx context.Context, result *Result, plan updatePlan) (bool, error) {
 	plan.FormatVersion, plan.PassID = updateVersion, result.passID
+	if plan.IsRewrite || plan.Format != u.header.Format {
+		plan.FormatVersion = rewriteVersion
+	}
 	name := formatUpdatePlanName(result.updateNumber + 1)
 	err := createExclusively(ctx, u.store, name, encodeDocument(plan))
 	if errors.Is(err, ErrFenced) {
@@ -136,8 +163,19 @@ func (u *Unfinished) createPlan(ctx context.Context, result *Result, plan update
 }
 
 func (u *Unfinished) readUpdatePlan(ctx context.Context, number int) (*updatePlan, error) {
-	plans, err := readDocuments[updatePlan](ctx, u.store, []string{formatUpdatePlanName(number)}, updateVersion)
+	plans, err := readDocuments[updatePlan](ctx, u.store, []string{formatUpdatePlanName(number)}, rewriteVersion)
 	return plans[0], err
+}
+
+// ReadUpdateKind returns that of the update with number.
+func (u *Unfinished) ReadUpdateKind(ctx context.Context, number int) (UpdateKind, error) {
+	switch plan, err := u.readUpdatePlan(ctx, number); {
+	case err != nil || plan.Format == FormatNative:
+		return UpdateNative, err
+	case plan.IsRewrite:
+		return UpdateRewrite, nil
+	}
+	return UpdateJSONLines, nil
 }
 
 // StartUpdate takes over one segment's share of the update with number, or returns ErrPartFinished.
@@ -147,11 +185,12 @@ func (u *Unfinished) StartUpdate(ctx context.Context, number, segmentIndex int) 
 		return nil, err
 	}
 	header := u.header
-	header.Cut, header.Watermarks = plan.Cut, plan.Watermarks
+	header.Format, header.Cut, header.Watermarks = plan.Format, plan.Cut, plan.Watermarks
 	return u.startPart(ctx, partID{segmentIndex, number}, header)
 }
 
-// OpenStateBefore returns the state of one segment before the native update with number, or a *LostFileError. base is nil for a full export.
+// OpenStateBefore returns the state of one segment before the native update or the rewrite with number, or a *LostFileError. base is nil
+// for a full export. The result is nil if the input of a rewrite has lost a file.
 func (u *Unfinished) OpenStateBefore(ctx context.Context, number, segmentIndex int, base *Export) (*Export, error) {
 	state, err := u.openPass(ctx, segmentIndex, base)
 	if err != nil {
@@ -174,7 +213,9 @@ func (u *Unfinished) OpenStateBefore(ctx context.Context, number, segmentIndex i
 		return nil, err
 	}
 	for _, part := range parts {
-		if findLostFile(part.Files, listing) != nil {
+		if isLost := findLostFile(part.Files, listing) != nil; isLost && plan.IsRewrite {
+			return nil, nil
+		} else if isLost {
 			break // ReadResult then voids the update.
 		}
 		state.applyUpdate(part)
@@ -184,6 +225,10 @@ func (u *Unfinished) OpenStateBefore(ctx context.Context, number, segmentIndex i
 
 func (u *Unfinished) openPass(ctx context.Context, segmentIndex int, base *Export) (*Export, error) {
 	pass := &Export{Store: u.store, base: base}
+	if u.header.Format == FormatJSONLines { // Its native updates do not build on the pass.
+		pass.Header = u.header
+		return pass, nil
+	}
 	if u.whole != nil {
 		pass.Manifest = *u.buildWholePass()
 		return pass, nil

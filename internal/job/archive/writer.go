@@ -28,6 +28,7 @@ const (
 type FileWriter struct {
 	file            File
 	marks           watermark.Collector
+	inheritedMarks  watermark.Marks
 	deletedKeyCount int64
 	index           int
 	format          Format
@@ -168,6 +169,9 @@ func (w *FileWriter) flush(encoder *Encoder) error {
 // Finish stages the file. It belongs to the export only after Session.Commit.
 func (w *FileWriter) Finish(ctx context.Context) (StagedFile, error) {
 	w.file.Checksum, w.file.Marks = formatChecksum(w.checksum), w.marks.ListMarks()
+	if w.inheritedMarks != nil {
+		w.file.Marks = clipMarks(w.inheritedMarks, w.file.Interval)
+	}
 	if w.countsDeletedKeys {
 		w.file.DeletedKeyCount = new(w.deletedKeyCount)
 	}

@@ -105,6 +105,12 @@ func NewOutput(stored blob.Store, keys OutputKeys) (_ blob.Store, err error) {
 	return output, nil
 }
 
+// CanDecryptOutput reports whether the writer of output can read its own data files.
+func CanDecryptOutput(output blob.Store) bool {
+	s, isWrapped := output.(*store)
+	return !isWrapped || len(s.recipients) == 0 || len(s.identities.selectMatching(s.recipients)) > 0
+}
+
 func isDocument(name string) bool { return strings.HasSuffix(name, ".json") }
 
 func (s *store) Create(name string) (blob.Writer, error) {

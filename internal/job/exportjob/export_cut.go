@@ -61,11 +61,10 @@ func retryBelowFeatureLevel(ctx context.Context, createCut func() (*archive.Cut,
 
 // createCut makes the cut of a pass or an update. A native update reads only changes, so its cut needs no reserved room.
 // JSON Lines can do only with a cut, so they take one without reserved room if no other fits.
-func (e *exporter) createCut(ctx context.Context, isUpdate bool) (*archive.Cut, error) {
-	isNative := e.options.Format == archive.FormatNative
-	options := kvclient.CutOptions{TTL: cutTTL, Prefix: e.options.Prefix, IsShort: isNative && isUpdate}
+func (e *exporter) createCut(ctx context.Context, isNativeUpdate bool) (*archive.Cut, error) {
+	options := kvclient.CutOptions{TTL: cutTTL, Prefix: e.options.Prefix, IsShort: isNativeUpdate}
 	cut, err := e.cluster.CreateCut(ctx, options)
-	if errors.Is(err, kvclient.ErrNoRoomForCut) && !isNative {
+	if errors.Is(err, kvclient.ErrNoRoomForCut) && !isNativeUpdate && e.options.Format == archive.FormatJSONLines {
 		options.IsShort = true
 		cut, err = e.cluster.CreateCut(ctx, options)
 	}

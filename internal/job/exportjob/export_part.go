@@ -21,6 +21,8 @@ type partWriter struct {
 	*exporter
 	session  *archive.Session
 	isUpdate bool
+	// isRewrite makes the part store the records of earlier, and not those of the cluster.
+	isRewrite bool
 	// earlier is the state whose changes the part stores, or nil if it stores every record.
 	earlier *archive.Export
 	// monitor supplies the watermarks of the checkpoints.
@@ -37,6 +39,9 @@ func (w *partWriter) writePart(ctx context.Context) (*archive.Manifest, error) {
 		Interval: w.session.GetSegment().Interval(), Saved: continuity.GetSavedWatermarks(header.Watermarks), Advice: exportRollbackAdvice,
 	})
 	defer w.monitor.Stop()
+	if w.isRewrite {
+		return w.rewritePart(ctx)
+	}
 	needsLiveRead := w.options.AllowInconsistent || header.Format == archive.FormatNative
 	if header.Cut != nil && !w.options.AllowInconsistent {
 		switch err := w.writeFiles(ctx, header.Cut); {
@@ -66,7 +71,7 @@ func isReplaceableCutLoss(err error, cut *archive.Cut) bool {
 func (w *partWriter) newScan(ctx context.Context, cut *archive.Cut) (scan kvclient.ParallelOptions, err error) {
 	options := &w.options
 	scan = kvclient.ParallelOptions{
-		ScanOptions: kvclient.ScanOptions{Prefix: options.Prefix, PageBytes: job.PageSize, SkipCleanValues: options.Format == archive.FormatNative},
+		ScanOptions: kvclient.ScanOptions{Prefix: options.Prefix, PageBytes: job.PageSize, SkipCleanValues: w.session.Header.Format == archive.FormatNative},
 		Workers:     options.Workers, HasLongVisits: true, Limiter: options.Limiter,
 	}
 	if cut != nil {
@@ -107,6 +112,10 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 		defer deletions.close()
 	}
 	session.SkipsDeletedKeyCount, session.CutID = deletions == nil, scan.Cut
+	scanPages := w.cluster.ScanParallel
+	if w.isRewrite {
+		session.CutID, scanPages = session.Header.Cut.ID, w.scanEarlierState
+	}
 	lease := startCutLease(ctx, w.cluster, cut)
 	defer lease.end(session)
 
@@ -120,7 +129,7 @@ func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
 		}
 		readers.Go(func() error {
 			defer hasScanEnded.Store(true)
-			return w.cluster.ScanParallel(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
+			return scanPages(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
 				meter.AddInterval(page.Interval, len(page.Records))
 				return files.appendPage(ctx, page)
 			})

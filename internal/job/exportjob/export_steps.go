@@ -161,9 +161,13 @@ func (e *exporter) updateAtSharedRate(ctx context.Context, status *archive.Statu
 	return nil
 }
 
-func (e *exporter) updateSegment(ctx context.Context, updateNumber, index int) (err error) {
-	writer := &partWriter{exporter: e, isUpdate: true}
-	if e.options.Format == archive.FormatNative {
+func (e *exporter) updateSegment(ctx context.Context, updateNumber, index int) error {
+	kind, err := e.export.ReadUpdateKind(ctx, updateNumber)
+	if err != nil {
+		return err
+	}
+	writer := &partWriter{exporter: e, isUpdate: true, isRewrite: kind == archive.UpdateRewrite}
+	if kind != archive.UpdateJSONLines {
 		if writer.earlier, err = e.export.OpenStateBefore(ctx, updateNumber, index, e.options.Base); err != nil {
 			return err
 		}
@@ -226,21 +230,24 @@ func (e *exporter) coordinate(ctx context.Context, updateNumber int) error {
 // planUpdate makes a cut after every page of the earlier parts, so that the changes since their watermarks lead to it.
 func (e *exporter) planUpdate(ctx context.Context, result *archive.Result) (err error) {
 	var cut *archive.Cut
+	kind := e.selectUpdateKind(result)
 	switch {
 	case e.options.CutID != "":
 		return job.NewInputError("%s has files that are not of --cut %s: choose a new --output", e.store, e.options.CutID)
-	case e.updateCount == maxUpdateCount:
+	case kind == archive.UpdateRewrite:
+		cut = result.Manifest.Cut
+	case e.updateCount >= maxUpdateCount:
 		return newCutError(fmt.Errorf("%d in a row were lost before their update was finished, which must take less than the setting max-cut-age: %w",
 			maxUpdateCount, cmp.Or(e.lastCutLoss, kvclient.ErrCutLost)))
 	case !e.options.AllowInconsistent:
-		cut, err = retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) { return e.createCut(ctx, true) })
+		cut, err = retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) { return e.createCut(ctx, kind == archive.UpdateNative) })
 		if err != nil {
 			return newCutError(err)
 		}
 	}
 	e.updateCount++
 	watermarks := e.fetchWatermarks(ctx, continuity.Options{Saved: result.Manifest.Watermarks})
-	isPlanned, err := e.export.PlanUpdate(context.WithoutCancel(ctx), result, cut, watermarks)
+	isPlanned, err := e.export.PlanUpdate(context.WithoutCancel(ctx), result, kind, cut, watermarks)
 	if !isPlanned {
 		e.deleteCut(ctx, cut)
 	}
