@@ -179,6 +179,24 @@ func TestExportResumesAfterAKillAtEachRequest(t *testing.T) {
 	})
 }
 
+func TestExportResumesOrFailsAfterEachDamage(t *testing.T) {
+	forEachExportKind(t, func(w *world, kind exportKind) {
+		kills := w.recordKills(kind)
+		lastUpdateIndex := slices.IndexFunc(kills, func(files snapshot) bool { return files[kind.getLastUpdateName()] != nil })
+		for _, files := range []snapshot{kills[lastUpdateIndex], kills[w.drawNumber(lastUpdateIndex)]} {
+			for _, d := range slices.DeleteFunc(files.listDamages(), damage.isHiddenFromListings) {
+				w.restoreSnapshot(subject, w.applyDamage(files, d))
+				description := fmt.Sprintf("%v of %v", d, files.listNames())
+				if errs := w.runExport(kind, nil); w.takeSnapshot()[archive.ManifestName] != nil || !strings.HasSuffix(d.name, ".json") {
+					w.finishAndCheckExport(description, kind)
+				} else {
+					assert.NotContains(w, errs, nil, description)
+				}
+			}
+		}
+	})
+}
+
 var manifestRequest = blobtest.Request{Verb: blobtest.VerbPut, Name: archive.ManifestName}
 
 // checkPause pauses segment 0 at its request with pauseNumber, and returns that request, or zero if there is none. The process continues once its

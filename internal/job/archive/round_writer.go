@@ -186,7 +186,8 @@ func (w *RoundWriter) deleteUncommittedFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return deleteFiles(ctx, w.log.store, listing, func(name string) bool { return name < w.log.formatLastRoundName(w.last.Sequence) })
+	_ = deleteFiles(ctx, w.log.store, listing, func(name string) bool { return name < w.log.formatLastRoundName(w.last.Sequence) }) // As in commitRound.
+	return nil
 }
 
 // GetMarks returns the watermarks of the committed state.
@@ -314,10 +315,10 @@ func (w *RoundWriter) commitRound(ctx context.Context, next round) error {
 	if err := blob.WriteFile(ctx, w.log.store, w.log.formatLastRoundName(next.Sequence), nil); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if next.Run != next.PreviousRun { // See deleteUncommittedFiles.
-		return nil
+	if next.Run == next.PreviousRun { // Otherwise see deleteUncommittedFiles.
+		_ = w.log.store.Delete(ctx, w.log.formatLastRoundName(next.Sequence-1)) // An earlier one does no harm.
 	}
-	return w.log.store.Delete(ctx, w.log.formatLastRoundName(next.Sequence-1))
+	return nil
 }
 
 // deleteOrphanedRound undoes the round called name, and returns a refusal, if that name was free because a prune
