@@ -37,7 +37,7 @@ func createReportFile(path, holdsPath string, identityPaths []string) (_ *report
 		}
 	}
 	isRegular := reportInfo == nil || reportInfo.Mode().IsRegular()
-	if archive.IsReservedName(filepath.Base(path)) || (isRegular && isHoldsFile(path)) {
+	if name := filepath.Base(path); archive.IsReservedName(name) || archive.IsPruneFileName(name) || (isRegular && isHoldsFile(path)) {
 		return nil, fmt.Errorf("--report %s names a holds file or a file of an export", path)
 	}
 	report := &reportFile{}

@@ -112,6 +112,7 @@ func TestMistakenArgumentsFailAndChangeNothing(t *testing.T) {
 		{"audit --holds holds.csv --baseline=", 2, "the value is empty"},
 		{"audit --holds copy.json --report holds.csv", 2, "names a holds file"},
 		{"audit --holds holds.csv --baseline export --report export/manifest.json", 2, "file of an export"},
+		{"audit --holds holds.csv --baseline export --report export/dependent-0", 2, "file of an export"},
 		{"diff telwick://OTHER telwick://OTHER", 2, "the same cluster"},
 		{"copy --to OTHER --checkpoint new --max-deletes 5", 2, "needs --delete"},
 		{"copy --to OTHER", 2, "--checkpoint is required"},

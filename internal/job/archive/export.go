@@ -115,7 +115,14 @@ func openStore(ctx context.Context, location string, timeout time.Duration) (blo
 	if err != nil {
 		return nil, err
 	}
-	return encryption.NewReader(ctx, store), nil
+	return wrapStore(ctx, store), nil
+}
+
+func wrapStore(ctx context.Context, store blob.Store) blob.Store {
+	if ctx.Value(partialReadKey{}) != nil {
+		store = badSectorStore{store}
+	}
+	return encryption.NewReader(ctx, store)
 }
 
 func trimManifestName(location string) string {

@@ -9,3 +9,8 @@ var exportFileName = regexp.MustCompile(`^\.?manifest(-copy-[0-9a-f]{16})?\.json
 func IsExportFileName(name string) bool {
 	return exportFileName.MatchString(name) || IsContinuousFileName(name)
 }
+
+// IsPruneFileName reports whether an export can have a back reference or a marker called name.
+func IsPruneFileName(name string) bool {
+	return dependentName.MatchString(name) || anyMarkerName.MatchString(name)
+}

@@ -22,6 +22,7 @@ import (
 // OpenPartial is Open for an export that may be damaged. Without an intact manifest it uses the copy of that. If a base is
 // lost, the export has only the records of the increments above it. A continuous backup skips its damaged rounds.
 func OpenPartial(ctx context.Context, location string, timeout time.Duration, baseDirectories ...string) (*Export, error) {
+	ctx = context.WithValue(ctx, partialReadKey{}, true)
 	export, err := openDamagedLink(ctx, location, timeout)
 	if err != nil {
 		return nil, err
