@@ -167,7 +167,7 @@ func (o *ExportOptions) newHeader(ctx context.Context, cluster *kvclient.Client)
 		err = o.checkBase(ctx, clusterID)
 	}
 	if err == nil {
-		clock, err = cluster.FetchClock(ctx)
+		clock, err = retryBelowFeatureLevel(ctx, kvclient.ErrInvalidArgument, func() (kvclient.Clock, error) { return cluster.FetchClock(ctx) })
 	}
 	if offset := clock.GetOffset(); err == nil && offset.Abs() > maxClockDifference {
 		job.PrintNotice(o.Progress, "warning: the cluster's clock is %v from this host's; the backup records the cluster's times", offset.Round(time.Second))

@@ -48,15 +48,15 @@ func (o *ExportOptions) fetchNamedCut(ctx context.Context, cluster *kvclient.Cli
 	return &archive.Cut{ID: cut.ID, Time: cut.Time.UTC(), IsNamed: true}, nil
 }
 
-// retryBelowFeatureLevel repeats createCut for levelTimeout while the cluster has no cuts.
-func retryBelowFeatureLevel(ctx context.Context, createCut func() (*archive.Cut, error)) (*archive.Cut, error) {
-	cut, err := createCut()
-	for deadline := time.Now().Add(levelTimeout); errors.Is(err, kvclient.ErrCutsUnsupported) && time.Now().Before(deadline); {
+// retryBelowFeatureLevel repeats request for levelTimeout while it fails with levelErr.
+func retryBelowFeatureLevel[Result any](ctx context.Context, levelErr error, request func() (Result, error)) (Result, error) {
+	result, err := request()
+	for deadline := time.Now().Add(levelTimeout); errors.Is(err, levelErr) && time.Now().Before(deadline); {
 		if err = wakeup.Sleep(ctx, levelPollInterval); err == nil {
-			cut, err = createCut()
+			result, err = request()
 		}
 	}
-	return cut, err
+	return result, err
 }
 
 // createCut makes the cut of a pass or an update. A native update reads only changes, so its cut needs no reserved room.
@@ -76,7 +76,7 @@ func (e *exporter) createCut(ctx context.Context, isNativeUpdate bool) (*archive
 
 // createFirstCut returns nil if the passes must do without a cut.
 func (e *exporter) createFirstCut(ctx context.Context) (*archive.Cut, error) {
-	cut, err := retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) {
+	cut, err := retryBelowFeatureLevel(ctx, kvclient.ErrCutsUnsupported, func() (*archive.Cut, error) {
 		// Each attempt has the whole timeout: one that expires would hide that the feature level is the cause.
 		attemptCtx, cancel := context.WithTimeout(ctx, firstCutTimeout)
 		defer cancel()

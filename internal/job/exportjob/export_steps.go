@@ -240,7 +240,7 @@ func (e *exporter) planUpdate(ctx context.Context, result *archive.Result) (err 
 		return newCutError(fmt.Errorf("%d in a row were lost before their update was finished, which must take less than the setting max-cut-age: %w",
 			maxUpdateCount, cmp.Or(e.lastCutLoss, kvclient.ErrCutLost)))
 	case !e.options.AllowInconsistent:
-		cut, err = retryBelowFeatureLevel(ctx, func() (*archive.Cut, error) { return e.createCut(ctx, kind == archive.UpdateNative) })
+		cut, err = retryBelowFeatureLevel(ctx, kvclient.ErrCutsUnsupported, func() (*archive.Cut, error) { return e.createCut(ctx, kind == archive.UpdateNative) })
 		if err != nil {
 			return newCutError(err)
 		}
