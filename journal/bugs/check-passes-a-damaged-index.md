@@ -9,5 +9,7 @@
 **Tests.** `TestCheckRepairsAnIndexThatIsIntactOnlyInMemory`, `TestIterateStoredReadsCachedFilesFromTheDisk`.
 
 **Cost.** A check reads all block files from the disk, also those that were cached. A get can miss the cache while its segment is read.
+A check of 100,000 records of 1 KB took 0.16 to 0.22 s before and after, on a virtual disk that its host probably caches.
 
 **Not done.** A check still reads Pebble's tables through their caches, and does not read the log, the manifest or the identity file. Damage there costs that one node its data at its next start.
+`TestCheckFindsDamageUnderPebblesCache` is the expected failure.
