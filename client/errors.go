@@ -75,5 +75,6 @@ func init() {
 }
 
 // IsRetryable reports whether the call that returned err can succeed later on the same Client. A
-// repeated call is a new write: after ErrOutcomeUnknown, both can take effect.
+// repeated call is a new write: after ErrOutcomeUnknown, both can take effect. So it is false for a batch
+// with an unknown outcome if no condition keeps one of its adds from applying again.
 func IsRetryable(err error) bool { return kvclient.IsRetryable(err) }

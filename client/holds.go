@@ -19,8 +19,8 @@ type Hold struct {
 	Key, Prefix []byte
 }
 
-// AddHolds returns once the cluster enforces holds. It is not atomic: after an error other than
-// ErrInvalidArgument, some may apply. Repeating it changes nothing.
+// AddHolds returns once the cluster enforces holds. It is not atomic: after
+// ErrOutcomeUnknown, some may apply. Repeating it changes nothing.
 func (c *Client) AddHolds(ctx context.Context, holds ...Hold) (err error) {
 	converted := make([]hold.Hold, len(holds))
 	for i, h := range holds {
@@ -32,7 +32,7 @@ func (c *Client) AddHolds(ctx context.Context, holds ...Hold) (err error) {
 }
 
 // RemoveHolds removes every hold of a case, and returns their number. It needs the admin role. It is not
-// atomic: repeat it after an error.
+// atomic: repeat it after an error. Only ErrOutcomeUnknown can follow the removal of some.
 func (c *Client) RemoveHolds(ctx context.Context, caseID string) (removedCount int, err error) {
 	return c.inner.RemoveCase(ctx, caseID)
 }

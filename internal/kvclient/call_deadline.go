@@ -24,6 +24,9 @@ type callDeadline struct {
 	endTime, lastSendTime time.Time
 	// isTimeout is true if endTime is from Config.Timeout, which a slow link extends.
 	isTimeout bool
+	// callerEndTime is the caller's deadline, or zero. isExpected is true if it is from WithExpectedDeadline.
+	callerEndTime time.Time
+	isExpected    bool
 }
 
 type expectedDeadlineKey struct{}
@@ -35,15 +38,34 @@ func WithExpectedDeadline(ctx context.Context, deadline time.Time) context.Conte
 
 // newCallDeadline is for a call that starts at now.
 func (c *Client) newCallDeadline(ctx context.Context, now time.Time) callDeadline {
-	endTime, hasDeadline := ctx.Value(expectedDeadlineKey{}).(time.Time)
-	if !hasDeadline {
-		endTime, hasDeadline = ctx.Deadline()
+	var d callDeadline
+	if d.callerEndTime, d.isExpected = ctx.Value(expectedDeadlineKey{}).(time.Time); !d.isExpected {
+		d.callerEndTime, _ = ctx.Deadline()
 	}
-	isTimeout := !hasDeadline || endTime.Sub(now) > c.timeout
-	if isTimeout {
-		endTime = now.Add(c.timeout)
+	d.startTimeout(now, c.timeout)
+	return d
+}
+
+func (d *callDeadline) startTimeout(now time.Time, timeout time.Duration) {
+	d.endTime, d.isTimeout = d.callerEndTime, d.callerEndTime.IsZero() || d.callerEndTime.Sub(now) > timeout
+	if d.isTimeout {
+		d.endTime = now.Add(timeout)
 	}
-	return callDeadline{endTime: endTime, lastSendTime: endTime.Add(-min(endTime.Sub(now)/2, maxReservedTime)), isTimeout: isTimeout}
+	d.lastSendTime = d.endTime.Add(-min(d.endTime.Sub(now)/2, maxReservedTime))
+}
+
+// restartTimeout follows the refusal of a bulk write, which can have waited in its leader's queue for most of a timeout.
+// It gets another if other requests of its call succeed, or if the caller of a gateway waits for the whole of one.
+func (s *retryState) restartTimeout(c *Client) {
+	d, now := &s.callDeadline, time.Now()
+	isAwaited := d.isExpected && d.callerEndTime.Sub(now) > c.timeout
+	if s.group != nil {
+		isAwaited = !s.group.hasFailed() && (isAwaited || s.group.hasSucceededWithin(c.timeout))
+	}
+	if d.isTimeout && isAwaited {
+		d.startTimeout(now, c.timeout)
+		s.deadline = now.Add(c.timeout)
+	}
 }
 
 // getTimeoutMs returns pb.WriteRequest.TimeoutMs. A request that has outlasted endTime has other callers, or an extension.

@@ -17,10 +17,11 @@ func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult,
 	if err != nil || len(operations) == 0 {
 		return BatchResult{}, err
 	}
-	request := &pb.WriteRequest{IsAtomic: true, IsBulk: operations[0].isBulk, Mutations: make([]*pb.Mutation, len(operations))}
+	sent := make([]*operation, len(operations))
 	for i := range operations {
-		request.Mutations[i] = &operations[i].mutation
+		sent[i] = &operations[i]
 	}
+	request := &pb.WriteRequest{IsAtomic: true, IsBulk: operations[0].isBulk, Mutations: listMutations(sent)}
 	if err := request.Validate(); err != nil {
 		return BatchResult{}, classifyError(err)
 	}
@@ -30,14 +31,19 @@ func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult,
 	c.callers.addCalls(1)
 	defer c.callers.addCalls(-1)
 	id, state := c.newRequestID(), c.newRetryState()
-	response, err := c.sendWriteRequest(ctx, request, &id, &state, func() (*pb.Route, error) { return c.locateOperation(&operations[0]), nil })
+	locate := func() (*pb.Route, error) { return c.locateOperation(&operations[0]), nil }
+	response, err := c.sendWriteRequest(ctx, request, &id, &state, locate)
+	for fenceHeld(sent, err, &state) {
+		request = &pb.WriteRequest{IsAtomic: true, IsBulk: request.IsBulk, Mutations: listMutations(sent)}
+		response, err = c.sendWriteRequest(ctx, request, &id, &state, locate)
+	}
 	switch {
 	case IsHeld(err):
 		for _, ordinal := range state.lockedOrdinals {
 			operations[ordinal].err = ErrHeld
 		}
 	case err != nil:
-		return BatchResult{}, err
+		return BatchResult{}, markUnsafeRetry(err, mutations, true)
 	default:
 		for i := range operations {
 			operations[i].recordResponse(response)

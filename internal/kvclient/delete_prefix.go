@@ -49,11 +49,8 @@ func (c *Client) DeletePrefix(ctx context.Context, prefix []byte, maxCount int) 
 		if err == nil {
 			err = c.deleteRecords(ctx, page, &total)
 		}
-		if err != nil && total.DeletedCount > 0 && !errors.Is(err, ErrOutcomeUnknown) {
-			err = newOutcomeUnknownError(err) // Any other error would claim that nothing was deleted.
-		}
 		if err != nil {
-			return total, err
+			return total, markOutcomeUnknown(err, total.DeletedCount > 0)
 		}
 	}
 	if total.HeldCount > 0 {

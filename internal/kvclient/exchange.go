@@ -61,6 +61,8 @@ type retryState struct {
 	// lockGeneration and grant are those of the Writer.
 	lockGeneration uint64
 	grant          *Grant
+	// group, unless it is nil, has the other requests of the call.
+	group *writeGroup
 	// lastPartitionID is that of the last attempt under grant.
 	lastPartitionID uint64
 	// deferAfter, unless zero, is the time after which repeated failures give errDeferred.
@@ -120,6 +122,8 @@ type exchange[Response reply] struct {
 	state  *retryState
 	// isLarge is true for a request that is costly to send twice.
 	isLarge bool
+	// isBulk is true for a bulk write.
+	isBulk bool
 	// locate returns the current route, which is nil if none is known, or errMultiplePartitions.
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
@@ -402,8 +406,13 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 			go c.reloadDirectory()
 		}
 	}
-	if e.kind == kindWrite && isCongestionRefusal(err) && !e.state.mayHaveEffect {
-		return e.handleOverload(err)
+	if e.kind == kindWrite && isCongestionRefusal(err) {
+		if e.isBulk {
+			e.state.restartTimeout(c)
+		}
+		if !e.state.mayHaveEffect {
+			return e.handleOverload(err)
+		}
 	}
 	// Another replica holds the write until it knows the next leader.
 	isTolerated := len(e.failureCounts) <= attempt.route.Partition.CountToleratedFailures() && e.failureCounts[attempt.target.NodeID] == 1
@@ -432,10 +441,10 @@ func (e *exchange[Response]) handleOverload(refusal error) (time.Duration, error
 }
 
 // endAfterPendingAttempts returns the results of handleFailure for refusal. A partition does not remember a refused
-// write, so a pending attempt may still apply, and only its answer makes the outcome known.
+// write, so a pending attempt may still apply, and only its answer makes the outcome known. After ErrHeld, fenceHeld does.
 func (e *exchange[Response]) endAfterPendingAttempts(refusal error) (time.Duration, error) {
 	remaining := time.Until(e.state.deadline)
-	if e.kind != kindWrite || e.state.mayHaveEffect || e.state.isGrantMissing || len(e.pending) == 0 || remaining <= 0 {
+	if e.kind != kindWrite || e.state.mayHaveEffect || e.state.isGrantMissing || len(e.pending) == 0 || remaining <= 0 || errors.Is(refusal, ErrHeld) {
 		return 0, refusal
 	}
 	e.refusal = refusal

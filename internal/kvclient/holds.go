@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -62,18 +60,21 @@ func (w Writer) RemoveHolds(ctx context.Context, holds []hold.Hold) error {
 }
 
 // RemoveCase removes the holds of a case, and returns their number. It needs the admin role. It is not atomic, and can be repeated after an error.
+// With an error, it counts the holds that are known to be removed.
 func (c *Client) RemoveCase(ctx context.Context, caseID string) (removedCount int, err error) {
 	if err := hold.ValidateCase(caseID); err != nil {
 		return 0, classifyError(err)
 	}
+	hasEffect := false
 	for query := (HoldQuery{Interval: position.All(), Case: caseID}); !query.Interval.IsEmpty(); {
 		page, err := c.CollectHolds(ctx, query, removalBatchCount)
 		if err == nil {
 			err = c.RemoveHoldPage(ctx, page)
 		}
 		if err != nil {
-			return 0, err
+			return removedCount, markOutcomeUnknown(err, hasEffect)
 		}
+		hasEffect = hasEffect || len(page.Holds)+len(page.Inherited) > 0
 		removedCount, query.Interval.Start = removedCount+len(page.Holds), page.Interval.End
 	}
 	return removedCount, nil
@@ -101,8 +102,7 @@ func (w Writer) changeHolds(ctx context.Context, holds []hold.Hold, isRemoval bo
 	if err := c.CheckHoldsAreSupported(ctx); err != nil {
 		return err
 	}
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(c.GetFanOut())
+	requests, ctx := w.newWriteGroup(ctx, c.GetFanOut())
 	holds = hold.Sort(holds)
 	// inherited has the prefix holds that reach into the next partition.
 	var inherited []hold.Hold
@@ -118,13 +118,13 @@ func (w Writer) changeHolds(ctx context.Context, holds []hold.Hold, isRemoval bo
 				inherited = append(inherited, h)
 			}
 		}
-		requests.Go(func() error { return w.sendHoldChanges(ctx, part, overlapping, isRemoval) })
+		requests.start(func() { requests.sendHoldChanges(ctx, part, overlapping, isRemoval) })
 	}
-	return requests.Wait()
+	return requests.wait()
 }
 
 // sendHoldChanges applies sorted holds, which overlap part, one request at a time.
-func (w Writer) sendHoldChanges(ctx context.Context, part position.Interval, holds []hold.Hold, isRemoval bool) error {
+func (g *writeGroup) sendHoldChanges(ctx context.Context, part position.Interval, holds []hold.Hold, isRemoval bool) {
 	for chunk := range slices.Chunk(holds, hold.MaxChangeCount) {
 		hull := chunk[0].Interval()
 		for _, h := range chunk[1:] {
@@ -139,11 +139,8 @@ func (w Writer) sendHoldChanges(ctx context.Context, part position.Interval, hol
 			}
 			return &pb.WriteRequest{HoldChange: change, IsBulk: len(holds) > hold.MaxChangeCount}
 		}
-		if err := w.writeToEachOwner(ctx, hull.Intersect(part), newRequest, func(*pb.WriteRequest, *pb.WriteResponse) {}); err != nil {
-			return err
-		}
+		g.writeInterval(ctx, hull.Intersect(part), newRequest, func(*pb.WriteResponse) {})
 	}
-	return nil
 }
 
 // CheckHoldsAreSupported returns ErrHoldsUnsupported below feature level 2.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -27,23 +25,22 @@ func (c *Client) FetchLocks(ctx context.Context, interval position.Interval) (lo
 // interval. It is not atomic. If a lock has changed meanwhile, it leaves that one, replaces the others,
 // and returns ErrConditionFailed.
 func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNext func(*pb.WriteLock) *pb.WriteLock) error {
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(c.GetFanOut())
+	requests, ctx := Writer{Client: c}.newWriteGroup(ctx, c.GetFanOut())
 	var hasConflict atomic.Bool
 	for _, lock := range locks {
 		next := getNext(lock)
 		newRequest := func(part position.Interval) *pb.WriteRequest {
 			return &pb.WriteRequest{LockChange: &pb.LockChange{ExpectedState: lock.State, ExpectedGeneration: lock.Generation, Next: next.WithInterval(part)}}
 		}
-		requests.Go(func() error {
-			return Writer{Client: c}.writeToEachOwner(ctx, lock.Interval(), newRequest, func(_ *pb.WriteRequest, response *pb.WriteResponse) {
+		requests.start(func() {
+			requests.writeInterval(ctx, lock.Interval(), newRequest, func(response *pb.WriteResponse) {
 				if len(response.FailedOrdinals) > 0 {
 					hasConflict.Store(true)
 				}
 			})
 		})
 	}
-	err := requests.Wait()
+	err := requests.wait()
 	if err == nil && hasConflict.Load() {
 		return ErrConditionFailed
 	}

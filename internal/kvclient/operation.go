@@ -14,7 +14,9 @@ type operation struct {
 	isBulk bool
 	// isIndependent is set for a Put or a Delete, which must not fail because it shares a request.
 	isIndependent bool
-	hash          uint64
+	// isFenced is set once a hold has refused the operation while another attempt of it may apply; see fenceHeld.
+	isFenced bool
+	hash     uint64
 	// mutation holds the key of a get too.
 	mutation pb.Mutation
 	// startTime and deadline are set by a batcher.
@@ -41,6 +43,8 @@ func (o *operation) getSize() int { return len(o.mutation.Key) + len(o.mutation.
 func (o *operation) recordResponse(response *pb.WriteResponse) {
 	ordinal := o.mutation.Ordinal
 	switch reason, hasFailed := response.FindFailure(ordinal); {
+	case hasFailed && o.isFenced:
+		o.err = ErrHeld
 	case reason == pb.FailureReason_FAILURE_REASON_NOT_INTEGER:
 		o.err = ErrNotInteger
 	case reason == pb.FailureReason_FAILURE_REASON_OVERFLOW:

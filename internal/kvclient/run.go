@@ -39,10 +39,7 @@ func (w Writer) PutRun(ctx context.Context, run *Run, interval position.Interval
 	}
 	write := runWrite{Writer: w, isIfAbsent: len(options) == 1}
 	if err := write.send(ctx, run, interval); err != nil {
-		if len(write.result.Versions) > 0 && !errors.Is(err, ErrOutcomeUnknown) {
-			err = newOutcomeUnknownError(err)
-		}
-		return BatchResult{}, err
+		return BatchResult{}, markOutcomeUnknown(err, len(write.result.Versions) > 0)
 	}
 	return write.result, write.result.checkHeld()
 }
@@ -79,7 +76,7 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	case err == nil:
 		w.recordResponse(run.RecordCount(), response)
 		return nil
-	case !errors.Is(err, errMultiplePartitions) && !IsHeld(err):
+	case !errors.Is(err, errMultiplePartitions) && !errors.Is(err, ErrHeld):
 		return err
 	}
 	isHeld := IsHeld(err)
@@ -153,7 +150,7 @@ func (w *runWrite) sendHalves(ctx context.Context, operations []*operation, inte
 func (w *runWrite) recordOperations(operations []*operation) error {
 	for _, o := range operations {
 		if o.failsBatch() {
-			return o.err
+			return markOutcomeUnknown(o.err, slices.ContainsFunc(operations, func(o *operation) bool { return o.err == nil }))
 		}
 		w.result.addOutcome(o.version, o.err)
 	}

@@ -77,7 +77,7 @@ func (c *Client) newRequestIDWithOffset(clockOffsetMs int64) requestID {
 // sendWrites sends operations as one request, and sets the result of each.
 func (c *Client) sendWrites(ctx context.Context, operations []*operation, state retryState) {
 	for i, o := range operations {
-		o.mutation.Ordinal = uint32(i)
+		o.mutation.Ordinal, o.isFenced = uint32(i), false
 	}
 	c.sendWritePart(ctx, c.newRequestID(), operations, state)
 }
@@ -85,11 +85,8 @@ func (c *Client) sendWrites(ctx context.Context, operations []*operation, state 
 // sendWritePart sends the operations of request id that one partition owns. After a split, both
 // halves inherit the deduplication table, so the parts keep id and their ordinals.
 func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*operation, state retryState) {
-	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations)), IsBulk: operations[0].isBulk,
+	request := &pb.WriteRequest{Mutations: listMutations(operations), IsBulk: operations[0].isBulk,
 		OtherPartKeys: selectAdjacentKeys(state.otherParts, operations[0])}
-	for i, o := range operations {
-		request.Mutations[i] = &o.mutation
-	}
 	response, err := c.sendWriteRequest(ctx, request, &id, &state, func() (*pb.Route, error) {
 		route, err := c.locateOperations(operations)
 		if state.partRoute != nil && err == nil {
@@ -97,11 +94,16 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 		}
 		return route, err
 	})
+	var heldByOthers []*operation
 	switch {
 	case err == nil:
 		for _, o := range operations {
 			o.recordResponse(response)
 		}
+	case fenceHeld(operations, err, &state):
+		heldByOthers = selectHeldByOthers(operations, func(o *operation) bool { return o.isFenced })
+		state.lockedOrdinals = nil
+		c.sendWritePart(ctx, id, operations, state)
 	case errors.Is(err, errMultiplePartitions):
 		c.sendDivided(operations, state, func(part []*operation, state retryState) {
 			state.narrowPartRoute(c.locateOperation(part[0]))
@@ -110,11 +112,19 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 		})
 	default:
 		failOperations(operations, err)
+		if IsHeld(err) {
+			heldByOthers = selectHeldByOthers(operations, func(o *operation) bool { return slices.Contains(state.lockedOrdinals, o.mutation.Ordinal) })
+		}
 		if unlocked := selectUnlocked(operations, err, state.lockedOrdinals); len(unlocked) > 0 && len(unlocked) < len(operations) {
 			failOperations(unlocked, nil)
 			state.lockedOrdinals = nil
 			c.sendWritePart(ctx, id, unlocked, state)
 		}
+	}
+	// These have had no effect, and need a new ID.
+	if heldByOthers = slices.DeleteFunc(heldByOthers, func(o *operation) bool { return !IsHeld(o.err) }); len(heldByOthers) > 0 {
+		failOperations(heldByOthers, nil)
+		c.sendWrites(ctx, heldByOthers, retryState{deadline: state.deadline, callDeadline: state.callDeadline, returnsRefusal: state.returnsRefusal})
 	}
 }
 
@@ -165,7 +175,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		var e exchange[*pb.WriteResponse]
 		e = exchange[*pb.WriteResponse]{
-			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
+			client: c, kind: kindWrite, state: state, locate: locate, isBulk: request.IsBulk, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {
 				request.PartitionId, request.GrantToken = partitionID, state.getGrantToken(partitionID)
 				request.TimeoutMs, request.SilentNodeId = state.callDeadline.getTimeoutMs(), e.silentNodeID

@@ -11,6 +11,7 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const workersPerClient = 3
@@ -159,7 +160,7 @@ func (w *workload) runOperation(ctx context.Context, c *client.Client) {
 
 // checkError reports an error that faults cannot explain.
 func (w *workload) checkError(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil && !client.IsRetryable(err) {
+	if err != nil && ctx.Err() == nil && !client.IsRetryable(err) && !errors.Is(err, kvclient.ErrMayAddTwice) {
 		w.reportFailure("a valid call got an error that is not retryable: %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -78,8 +79,9 @@ func (l *loop) checkHoldMemory(g *group.Group, change *pb.HoldChange) error {
 		l.config.NodeID, humanize.IBytes(uint64(limit)))
 }
 
-// logHoldRemoval names no key, since a log outlasts an erasure. change has applied, and may be nil.
-func (s *service) logHoldRemoval(partitionID uint64, change *pb.HoldChange) {
+// logHoldRemoval names no key, since a log outlasts an erasure. It ignores any request other than a removal.
+func logHoldRemoval(logger *slog.Logger, message string, request *pb.WriteRequest) {
+	change := request.HoldChange
 	if !change.GetIsRemoval() {
 		return
 	}
@@ -90,7 +92,7 @@ func (s *service) logHoldRemoval(partitionID uint64, change *pb.HoldChange) {
 		if count < 0 {
 			count = len(holds)
 		}
-		s.config.Logger.Info("legal holds removed", "case", holds[0].Case, "count", count, "partition", partitionID, "by_copy", holds[0].SourceID != 0)
+		logger.Info(message, "case", holds[0].Case, "count", count, "partition", request.PartitionId, "by_copy", holds[0].SourceID != 0)
 		holds = holds[count:]
 	}
 }

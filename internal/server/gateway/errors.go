@@ -20,6 +20,9 @@ import (
 // retryDelay is the delay that a retryable error suggests.
 const retryDelay = time.Second
 
+// statusUnknownError is not among the statuses that clients such as curl retry. A status below 500 would claim no effect.
+const statusUnknownError = 520
+
 // errorClass is the public form of an error in both interfaces.
 type errorClass struct {
 	name        string
@@ -32,6 +35,8 @@ var errMethodNotAllowed = errors.New("method not allowed")
 
 func classifyError(err error) errorClass {
 	switch {
+	case errors.Is(err, kvclient.ErrMayAddTwice):
+		return errorClass{"outcome_unknown", statusUnknownError, codes.Unknown, false}
 	case errors.Is(err, kvclient.ErrOutcomeUnknown):
 		return errorClass{"outcome_unknown", http.StatusServiceUnavailable, codes.Unavailable, true}
 	case errors.Is(err, kvclient.ErrCutLost):
@@ -100,7 +105,7 @@ func convertToGRPCError(err error) error {
 	if class.isRetryable {
 		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
 	}
-	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrNotAtomic) || kvclient.IsHeld(err) {
+	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrNotAtomic) || kvclient.IsHeld(err) || errors.Is(err, kvclient.ErrMayAddTwice) {
 		details = append(details, &errdetails.ErrorInfo{Reason: class.name, Domain: "telwick"})
 	}
 	if failed, ok := errors.AsType[failedBatchError](err); ok {
