@@ -72,7 +72,11 @@ func TestLastSegmentNamesASegmentThatARecoveryHasLost(t *testing.T) {
 func TestLastSegmentNamesASegmentThatARestoreOfItsVotersHasLost(t *testing.T) {
 	recoverytest.RunWithMinorityPartition(t, func(c *recoveryCluster) {
 		s := c.prepareSegmentedImport()
-		c.RestoreVotersAcross(func() { require.NoError(c, s.runSegment(0)) })
+		c.RestoreVotersAcross(func() {
+			// The voters are also a quorum of the system partition. A leader outside them keeps its last writes.
+			c.TransferLeadership(pb.SystemPartitionID, c.SpareIDs[0])
+			require.NoError(c, s.runSegment(0))
+		})
 		s.requireRepair(s.runSegment(1))
 	})
 }

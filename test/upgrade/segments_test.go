@@ -72,25 +72,25 @@ func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags
 	}
 }
 
-func TestExportBelowFeatureLevel2NeedsAllowInconsistent(t *testing.T) {
+func TestExportIsRefusedBelowFeatureLevel2AndReadByTheThirdReleaseAboveIt(t *testing.T) {
 	t.Parallel()
-	const exitIncomplete = 3
 	third, current := getRelease(t, release.Third), getCurrentBuild(t)
 	cluster, _ := startLoadedCluster(t, third)
 	whole, segmented, consistent := filepath.Join(t.TempDir(), "export"), t.TempDir(), t.TempDir()
-	for _, arguments := range [][]string{{"export", "--output", whole}, {"export", "--output", segmented, "--no-wait", "--segment", "0/2"}} {
-		command := current.newCommand(t, cluster, arguments...)
-		_, err := runCommand(command)
-		require.Equal(t, exitIncomplete, command.ProcessState.ExitCode())
-		require.Regexp(t, "(?s)feature level 2.*--allow-inconsistent", err.Error())
+	exports := [][]string{{"export", "--output", whole}, {"export", "--output", segmented, "--no-wait", "--segment", "0/2"}}
+	for _, arguments := range append(exports, []string{"export", "--output", whole, "--allow-inconsistent"}) {
+		_, err := runCommand(current.newCommand(t, cluster, arguments...))
+		require.Regexp(t, "(?s)exit status 2.*needs feature level 2", err)
+	}
+
+	upgradeAtOnce(t, cluster, current)
+	waitForNewestLevel(t, cluster, current)
+	for _, arguments := range exports {
 		current.requireSuccess(t, cluster, append(arguments, "--allow-inconsistent")...)
 	}
 	require.Contains(t, current.requireSuccess(t, cluster, "verify", whole).stderr, "not a cut")
 	_, err := runCommand(third.newCommand(t, cluster, "export", "--output", segmented, "--segment", "1/2"))
 	require.ErrorContains(t, err, "upgrade it")
-
-	upgradeAtOnce(t, cluster, current)
-	waitForNewestLevel(t, cluster, current)
 	current.requireSuccess(t, cluster, "export", "--output", segmented, "--segment", "1/2")
 	require.NotContains(t, current.requireSuccess(t, cluster, "diff", segmented, whole).stderr, segmented+" is not a cut")
 	current.requireSuccess(t, cluster, "export", "--output", consistent)
