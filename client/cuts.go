@@ -14,7 +14,7 @@ const DefaultCutTTL = time.Hour
 // write A was acknowledged or read, and B is in the cut, then so is A.
 type Cut struct {
 	ID string `json:"id"`
-	// Time and Expires are from the clock of the node that runs the controller.
+	// Time and Expires are from the median of the nodes' clocks.
 	Time    time.Time `json:"time"`
 	Expires time.Time `json:"expires"`
 }

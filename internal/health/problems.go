@@ -27,10 +27,11 @@ const (
 	KindIsolated       Kind = "isolated"
 	KindNoMajority     Kind = "no_majority"
 	KindFlapping       Kind = "flapping"
+	KindClockSkew      Kind = "clock_skew"
 )
 
 // NodeKinds holds every kind that FindNodeProblems returns.
-var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindNetworkSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindNoMajority, KindFlapping}
+var NodeKinds = []Kind{KindDiskFull, KindDiskSlow, KindNetworkSlow, KindOverloaded, KindInboundBlocked, KindIsolated, KindNoMajority, KindFlapping, KindClockSkew}
 
 // The kinds that need a view of the cluster.
 const (
@@ -101,6 +102,14 @@ func FindNodeProblems(nodeID uint64, report *pb.HealthReport) (problems []Proble
 	if report.GetIsFlapping() {
 		problems = append(problems, NewProblem(KindFlapping, nodeID,
 			"is flapping: its peers have lost contact with it at least %d times; check it for pauses, restarts and network faults", minOutageCount))
+	}
+	if skew := time.Duration(report.GetClockSkewMs()) * time.Millisecond; skew != 0 {
+		direction := "ahead of"
+		if skew < 0 {
+			direction = "behind"
+		}
+		problems = append(problems, NewProblem(KindClockSkew, nodeID, "has a clock that is %s %s the median of the nodes' clocks; check its time synchronization",
+			skew.Abs().Round(100*time.Millisecond), direction))
 	}
 	return problems
 }

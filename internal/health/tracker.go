@@ -30,6 +30,8 @@ type Sample struct {
 	IsNetworkSlow bool
 	// ClockTime is the wall clock in Unix milliseconds.
 	ClockTime int64
+	// ClockSkew is how far the wall clock is ahead of the cluster's time, or 0 if they agree.
+	ClockSkew time.Duration
 	// ClientHandshakeCount is the total of the TLS handshakes that clients have attempted.
 	ClientHandshakeCount uint64
 	// LoopDelay is how long an event waits for the event loop.
@@ -116,6 +118,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 		IsDiskLagging:           now.Before(t.lag.laggingUntil),
 		IsNetworkSlow:           now.Before(t.load.slowNetworkUntil),
 		ClockTime:               sample.ClockTime,
+		ClockSkewMs:             sample.ClockSkew.Milliseconds(),
 		IsOverloaded:            t.load.overload.isSet(now),
 		HasHandshakeSurge:       t.surges.addSample(now, sample.ClientHandshakeCount),
 		BlockedNodeIds:          sample.BlockedNodeIDs,

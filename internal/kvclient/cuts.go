@@ -43,7 +43,7 @@ var (
 // read, and B is in the cut, then so is A.
 type Cut struct {
 	ID string `json:"id"`
-	// Time and Expires are from the controller's clock.
+	// Time and Expires are from the median of the nodes' clocks.
 	Time    time.Time `json:"time"`
 	Expires time.Time `json:"expires"`
 	// Interval is the range that the cut holds.

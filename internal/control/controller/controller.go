@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/cuts"
 	"github.com/telwick/telwick/internal/control/jobrecord"
@@ -50,7 +51,9 @@ type Config struct {
 	Router      *rpc.Router
 	Publish     func(*pb.DirectoryUpdate)
 	ReleaseLock jobrecord.LockReleaser
-	Logger      *slog.Logger
+	// Clock dates and expires cuts, maintenances and the records of jobs.
+	Clock  *clusterclock.Estimate
+	Logger *slog.Logger
 }
 
 // Controller is safe for concurrent use. Its request methods need a concurrent Run.
@@ -139,7 +142,7 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 
 	// Recovery of the system partition can lose its latest versions. Starting from the clock keeps
 	// their numbers from being used again, and HandleReport covers a clock that is behind.
-	c.version = max(stored.Version, hostVersion, uint64(time.Now().UnixMicro())) + 1
+	c.version = max(stored.Version, hostVersion, uint64(config.Clock.Now().UnixMicro())) + 1
 	update.Version, missing.Version = c.version, c.version
 	if err := writeDirectory(ctx, config, update); err != nil {
 		return nil, err
@@ -147,7 +150,7 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	if hasLostChanges {
 		c.lastNodeID += recoveryNodeIDGap
 		if hostVersion > stored.Version || !hasKeptEveryWrite(config, recovery) {
-			recovery.jobLossTimeMs = time.Now().UnixMilli()
+			recovery.jobLossTimeMs = config.Clock.Now().UnixMilli()
 		}
 		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, recovery.jobLossTimeMs}); err != nil {
 			return nil, err

@@ -16,7 +16,7 @@ func loadCuts(config Config, version uint64, records []page.Record) (*cuts.Coord
 		}
 		return writeMutations(ctx, config, mutations)
 	}
-	return cuts.Load(cuts.Config{ControllerVersion: version, Write: write, Router: config.Router, Logger: config.Logger}, records)
+	return cuts.Load(cuts.Config{ControllerVersion: version, Write: write, Router: config.Router, Clock: config.Clock, Logger: config.Logger}, records)
 }
 
 func (h *Host) registerCutMethods(server *wire.Server) {

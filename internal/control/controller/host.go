@@ -3,11 +3,13 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/jobrecord"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -38,7 +40,9 @@ type HostConfig struct {
 	// GetLeaseAge supplies ReportResponse.LeaseAgeMs.
 	GetLeaseAge func() time.Duration
 	ReleaseLock jobrecord.LockReleaser
-	Logger      *slog.Logger
+	// Clock holds the time that the node has from its last controller. A new one continues it.
+	Clock  *clusterclock.Estimate
+	Logger *slog.Logger
 }
 
 // Host runs the controller while its node leads the system partition. It is safe for concurrent use.
@@ -102,13 +106,25 @@ func (h *Host) superviseController(ctx context.Context, node Node, term uint64) 
 func (h *Host) runController(ctx context.Context, node Node, term uint64) error {
 	loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
+	clock := h.config.Clock.Clone()
+	if _, isKnown := clock.Get(); !isKnown {
+		measureClock(ctx, h.config.Router, clock)
+	}
 	current, err := Load(loadContext, Config{
 		Store: node, Term: term, Timeline: h.config.GetTimeline(), Router: h.config.Router, Publish: h.config.Publish,
-		ReleaseLock: h.config.ReleaseLock, Logger: h.config.Logger,
+		ReleaseLock: h.config.ReleaseLock, Clock: clock, Logger: h.config.Logger,
 	})
 	if err != nil {
 		return err
 	}
+	if clock.GetSkew() != 0 { // The other clocks may have stepped too, or this machine has slept.
+		measureClock(ctx, h.config.Router, clock)
+	}
+	var tracker sync.WaitGroup
+	defer tracker.Wait()
+	trackContext, stopTracker := context.WithCancel(ctx)
+	defer stopTracker()
+	tracker.Go(func() { trackClock(trackContext, h.config.Router, clock) })
 	h.config.Logger.Info("the controller started", "term", term)
 	h.current.Store(current)
 	defer h.current.Store(nil)
@@ -122,6 +138,9 @@ func (h *Host) Register(server *wire.Server) {
 		response, err := current.HandleReport(ctx, report)
 		if err == nil {
 			response.LeaseAgeMs = uint32(h.config.GetLeaseAge().Milliseconds())
+			if clock, isKnown := current.config.Clock.Get(); isKnown {
+				response.ClusterTimeUnixNs = clock.Now().UnixNano()
+			}
 		}
 		return response, err
 	})

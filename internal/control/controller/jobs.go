@@ -17,7 +17,7 @@ func loadJobRecords(config Config, records []page.Record, lossTimeMs int64) (*jo
 		}
 		return writeMutations(ctx, config, mutations)
 	}
-	return jobrecord.Load(records, jobrecord.Config{Write: write, ReleaseLock: config.ReleaseLock, LossTimeMs: lossTimeMs})
+	return jobrecord.Load(records, jobrecord.Config{Write: write, ReleaseLock: config.ReleaseLock, LossTimeMs: lossTimeMs, Clock: config.Clock})
 }
 
 func (h *Host) registerJobMethods(server *wire.Server) {

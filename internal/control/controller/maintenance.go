@@ -17,7 +17,7 @@ func (c *Controller) StartMaintenance(ctx context.Context, request *pb.Maintenan
 	if err := setting.ValidateMaintenance(request.Zone, duration); err != nil {
 		return nil, err
 	}
-	next := setting.Maintenance{Zone: request.Zone, EndTime: time.Now().Add(duration + time.Second - 1).Truncate(time.Second)}
+	next := setting.Maintenance{Zone: request.Zone, EndTime: c.config.Clock.Now().Add(duration + time.Second - 1).Truncate(time.Second)}
 	err := c.commit(ctx, func() error {
 		if err := feature.Level(c.table.GetFeatureLevels().GetActive()).Require(feature.Level2, "the maintenance of a zone"); err != nil {
 			return err
@@ -59,7 +59,7 @@ func (c *Controller) endMaintenanceLocked() {
 
 // expireMaintenanceLocked ends a maintenance whose time is over, and returns the one that remains.
 func (c *Controller) expireMaintenanceLocked() setting.Maintenance {
-	if current := setting.GetMaintenance(c.table); current.Zone == "" || time.Now().Before(current.EndTime) {
+	if current := setting.GetMaintenance(c.table); current.Zone == "" || c.config.Clock.Now().Before(current.EndTime) {
 		return current
 	}
 	c.endMaintenanceLocked()

@@ -82,7 +82,7 @@ func (c *Coordinator) startAttempt() *attempt {
 		if index < 0 {
 			record := &pb.Cut{
 				Id: rand.Uint64() | 1, PauseId: a.pauseID, RequestId: r.RequestId, Range: r.Range, IsShort: r.IsShort || r.isShared(), IsShared: r.isShared(),
-				ExpiryTimeMs: time.Now().Add(attemptLeaseDuration).UnixMilli(),
+				ExpiryTimeMs: c.getTimeMsLocked() + attemptLeaseDuration.Milliseconds(),
 			}
 			index, a.cuts, c.attempted = len(a.cuts), append(a.cuts, &attemptedCut{record: record, interval: r.interval}), append(c.attempted, record)
 		}
@@ -95,12 +95,13 @@ func (c *Coordinator) startAttempt() *attempt {
 func (c *Coordinator) finishAttempt(a *attempt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	timeMs := c.dateDecisionLocked(a.decisionTime)
 	for _, cut := range a.cuts {
 		var record *pb.Cut
 		if cut.err == nil {
 			record = proto.CloneOf(cut.record)
-			record.TimeMs, record.LongestPauseUs = a.decisionTime.UnixMilli(), a.longestPauseUs
-			record.ExpiryTimeMs = c.computeExpiry(record, slices.MaxFunc(cut.requests, func(a, b *request) int { return cmp.Compare(a.TtlMs, b.TtlMs) }).TtlMs)
+			record.TimeMs, record.LongestPauseUs = timeMs, a.longestPauseUs
+			record.ExpiryTimeMs = c.computeExpiryLocked(record, slices.MaxFunc(cut.requests, func(a, b *request) int { return cmp.Compare(a.TtlMs, b.TtlMs) }).TtlMs)
 			c.addLocked(record)
 		} else {
 			c.config.Logger.Debug("an attempt to make a cut failed", "error", cut.err)

@@ -148,9 +148,8 @@ func (c *Coordinator) deleteLostCuts(leases *pb.CutLeases, answers []*pb.CutStep
 
 func (c *Coordinator) buildLeasesLocked() *pb.CutLeases {
 	c.leaseSequence++
-	return &pb.CutLeases{
-		ControllerVersion: c.config.ControllerVersion, Sequence: c.leaseSequence, TimeMs: time.Now().UnixMilli(), Cuts: append(c.listLocked(), c.attempted...),
-	}
+	cuts := c.listLocked() // It may step the clock.
+	return &pb.CutLeases{ControllerVersion: c.config.ControllerVersion, Sequence: c.leaseSequence, TimeMs: c.getTimeMsLocked(), Cuts: append(cuts, c.attempted...)}
 }
 
 func encodeChanges(cuts map[uint64]*pb.Cut) (mutations []*pb.Mutation) {

@@ -23,11 +23,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/encoding/page"
@@ -55,6 +55,7 @@ type Config struct {
 	Write func(ctx context.Context, mutations []*pb.Mutation) error
 	// Router holds the host's copy of the directory.
 	Router *rpc.Router
+	Clock  *clusterclock.Estimate
 	Logger *slog.Logger
 }
 
@@ -66,6 +67,8 @@ type Coordinator struct {
 	stoppedSignal               chan struct{}
 
 	mutex sync.Mutex
+	// clock is that of the times in cuts and attempted.
+	clock clusterclock.Clock
 	// cuts holds immutable records by ID.
 	cuts map[uint64]*pb.Cut
 	// attempted holds the cuts of the attempt in progress, which have only leases.
@@ -104,6 +107,7 @@ func Load(config Config, records []page.Record) (*Coordinator, error) {
 		config: config, fanOut: newFanOut(config.Router), cuts: map[uint64]*pb.Cut{}, confirmedSequences: map[uint64]uint64{}, uncommitted: newChangeSet(),
 		attemptSignal: wakeup.NewSignal(), commitSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
 	}
+	c.clock, _ = config.Clock.Get()
 	for _, record := range records {
 		if string(record.Key) == KeyPrefix {
 			// The last controller may have stopped before every node had its leases.
@@ -178,7 +182,7 @@ func (c *Coordinator) addRequest(r *request) error {
 // findExistingLocked returns the latest cut that answers r, or nil.
 func (c *Coordinator) findExistingLocked(r *request) *pb.Cut {
 	for _, cut := range slices.Backward(c.listLocked()) {
-		isRecent := cut.IsShared && r.isShared() && time.Now().UnixMilli()-cut.TimeMs < r.MaxSharedAgeMs && cut.ComputeUnreleased().Covers(r.interval)
+		isRecent := cut.IsShared && r.isShared() && c.getTimeMsLocked()-cut.TimeMs < r.MaxSharedAgeMs && cut.ComputeUnreleased().Covers(r.interval)
 		if isRecent || (r.RequestId != 0 && cut.RequestId == r.RequestId) {
 			return cut
 		}
@@ -188,22 +192,25 @@ func (c *Coordinator) findExistingLocked(r *request) *pb.Cut {
 
 // listLocked returns the cuts that have not expired, oldest first.
 func (c *Coordinator) listLocked() []*pb.Cut {
+	c.updateClockLocked()
 	for id, cut := range c.cuts {
-		if c.limitExpiry(cut, cut.ExpiryTimeMs) <= time.Now().UnixMilli() {
+		if c.limitExpiry(cut, cut.ExpiryTimeMs) <= c.getTimeMsLocked() {
 			c.setLocked(id, nil)
 		}
 	}
-	return slices.SortedFunc(maps.Values(c.cuts), func(a, b *pb.Cut) int { return cmp.Or(cmp.Compare(a.TimeMs, b.TimeMs), cmp.Compare(a.Id, b.Id)) })
+	return slices.SortedFunc(maps.Values(c.cuts), func(a, b *pb.Cut) int {
+		return cmp.Or(cmp.Compare(getCreationTimeMs(a), getCreationTimeMs(b)), cmp.Compare(a.Id, b.Id))
+	})
 }
 
 // limitExpiry applies the setting max-cut-age, which the stores enforce too.
 func (c *Coordinator) limitExpiry(cut *pb.Cut, expiryTimeMs int64) int64 {
-	return min(expiryTimeMs, cut.TimeMs+setting.GetMaxCutAge(c.config.Router.Table).Milliseconds())
+	return min(expiryTimeMs, getCreationTimeMs(cut)+setting.GetMaxCutAge(c.config.Router.Table).Milliseconds())
 }
 
-// computeExpiry returns the expiry time of cut if it lasts ttlMs from now.
-func (c *Coordinator) computeExpiry(cut *pb.Cut, ttlMs int64) int64 {
-	return c.limitExpiry(cut, time.Now().UnixMilli()+min(ttlMs, setting.GetMaxCutAge(c.config.Router.Table).Milliseconds()))
+// computeExpiryLocked returns the expiry time of cut if it lasts ttlMs from now.
+func (c *Coordinator) computeExpiryLocked(cut *pb.Cut, ttlMs int64) int64 {
+	return c.limitExpiry(cut, c.getTimeMsLocked()+min(ttlMs, setting.GetMaxCutAge(c.config.Router.Table).Milliseconds()))
 }
 
 // List returns the cuts, oldest first.
@@ -247,7 +254,7 @@ func (c *Coordinator) Update(ctx context.Context, update *pb.CutUpdate) (cut *pb
 func (c *Coordinator) updateLocked(cut *pb.Cut, update *pb.CutUpdate) *pb.Cut {
 	if update.TtlMs > 0 {
 		// Other users of a shared cut rely on its expiry time.
-		expiryTimeMs := c.computeExpiry(cut, update.TtlMs)
+		expiryTimeMs := c.computeExpiryLocked(cut, update.TtlMs)
 		if !cut.IsShared || expiryTimeMs > cut.ExpiryTimeMs {
 			cut.ExpiryTimeMs, cut.IsRenewed = expiryTimeMs, true
 		}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -50,6 +51,7 @@ type Config struct {
 	ReleaseLock LockReleaser
 	// LossTimeMs is the Unix time at which the system partition last may have lost writes, or 0.
 	LossTimeMs int64
+	Clock      *clusterclock.Estimate
 }
 
 // Store holds the records for one term of the controller. It is safe for concurrent use, and needs a concurrent Run.
@@ -205,7 +207,7 @@ func (s *Store) evaluate(ctx context.Context, update *pb.JobUpdate, storeRecord 
 	var status *pb.JobStatus
 	var refusal error
 	err := s.commit(ctx, func() {
-		now := time.Now()
+		now := s.config.Clock.Now()
 		s.removeExpiredRecords(now)
 		// The clock keeps generations increasing after the loss or the expiry of the newest record.
 		e := environment{

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
@@ -83,6 +84,7 @@ type Member struct {
 	renewer     *leaseRenewer
 	features    *featureGuard
 	memberships *membershipSaver
+	clock       *clusterclock.Estimate
 
 	// hasAdoptedTimeline is set before Join, if the node has just met its peers in a recovery.
 	hasAdoptedTimeline bool
@@ -103,7 +105,7 @@ func Open(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{identity: store, gate: newDeliveryGate()}
+	m := &Member{identity: store, gate: newDeliveryGate(), clock: &clusterclock.Estimate{Hooks: config.Hooks}}
 	// Peers enforce the order of incarnations, so a full disk need not prevent the start.
 	if err := store.ObserveIncarnation(store.GetIncarnation()); err != nil {
 		logger.Warn("cannot save the incarnation", "error", err)
@@ -114,12 +116,12 @@ func Open(config Config) (*Member, error) {
 	}
 	m.features = newFeatureGuard(store, m.relay.Table, logger)
 	m.reporter = reporter.New(reporter.Config{
-		Identity: store, Relay: m.relay, Logger: logger,
+		Identity: store, Relay: m.relay, Clock: m.clock, Logger: logger,
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure, GetWithheldRepairs: m.GetWithheldRepairs,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, GetTimeline: func() *pb.Timeline { return store.GetState().Timeline },
-		ReleaseLock: config.ReleaseLock,
-		Publish:     m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
+		ReleaseLock: config.ReleaseLock, Clock: m.clock,
+		Publish: m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
 	m.peers = newPeerRegistry(store, m.gate)
 	m.gossiper = &gossiper{
 		identity: store, relay: m.relay, reporter: m.reporter, peers: m.peers, gate: m.gate,
@@ -370,3 +372,9 @@ func (m *Member) GetWithheldRepairs() *pb.WithheldRepairs { return m.host.GetWit
 
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }
+
+// GetClusterTime continues the time of the last controller. Before the first, it returns the wall clock.
+func (m *Member) GetClusterTime() time.Time { return m.clock.Now() }
+
+// GetClockSkew is clusterclock.Estimate.GetSkew.
+func (m *Member) GetClockSkew() time.Duration { return m.clock.GetSkew() }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/identity"
@@ -61,7 +62,9 @@ type Config struct {
 	OnFailure func(error)
 	// GetWithheldRepairs supplies StatusReport.WithheldRepairs.
 	GetWithheldRepairs func() *pb.WithheldRepairs
-	Logger             *slog.Logger
+	// Clock gets the time of each acknowledgement.
+	Clock  *clusterclock.Estimate
+	Logger *slog.Logger
 }
 
 // Reporter sends at most one periodic report a second. It is safe for concurrent use.
@@ -218,6 +221,7 @@ func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.
 	if err != nil {
 		return err
 	}
+	r.adoptClusterTime(response, sendTime)
 	r.leaseTime.Store(new(sendTime.Add(-time.Duration(response.LeaseAgeMs) * time.Millisecond)))
 	isIncomplete := s.acknowledge(response.ControllerId, changed)
 	if isIncomplete {
@@ -228,4 +232,13 @@ func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.
 	s.directoryVersion = response.DirectoryVersion
 	r.relay.Addresses.ExpireHints()
 	return nil
+}
+
+func (r *Reporter) adoptClusterTime(response *pb.ReportResponse, sendTime time.Time) {
+	if response.ClusterTimeUnixNs == 0 {
+		r.config.Clock.Set(nil)
+		return
+	}
+	clock, _ := r.config.Clock.Get()
+	r.config.Clock.Set(new(clock.Adjust(clusterclock.Sample{Time: time.Unix(0, response.ClusterTimeUnixNs), SendTime: sendTime, ReceiveTime: time.Now()})))
 }

@@ -87,7 +87,9 @@ type Manifest struct {
 	// IsConsistent reports that the state equals one cut of the cluster.
 	IsConsistent bool      `json:"is_consistent"`
 	EndTime      time.Time `json:"end_time"`
-	RecordCount  int64     `json:"record_count"`
+	// HostEndTime is EndTime on the writer's host, if that clock was far ahead of the cluster's.
+	HostEndTime time.Time `json:"host_end_time,omitzero"`
+	RecordCount int64     `json:"record_count"`
 	// UpdatedRecordCount is nil unless CountUpdatedRecords has set it. RecordCount omits the updates.
 	UpdatedRecordCount *int64 `json:"updated_record_count,omitempty"`
 	// DeletedKeyCount is otherwise the sum over Files and the files of the updates, if each has one.

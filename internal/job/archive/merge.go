@@ -91,6 +91,7 @@ func (s *Session) FinishMerge(ctx context.Context, input *Export, holdFile File)
 	manifest.HoldFiles = []File{holdFile}
 	manifest.Merge = &MergeInfo{Time: manifest.EndTime, SyncTime: s.Header.Merge.SyncTime, IsStale: s.Header.Merge.IsStale}
 	manifest.EndTime, manifest.IsConsistent, manifest.Cut = input.EndTime, input.IsConsistent, input.Cut
+	manifest.HostEndTime = input.HostEndTime
 	return s.finishWith(ctx, manifest)
 }
 

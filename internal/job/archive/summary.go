@@ -18,6 +18,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/encryption"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 )
 
 // Summary describes one export without its bases, from its manifest or checkpoints and a listing.
@@ -28,6 +29,10 @@ type Summary struct {
 	ManifestSHA256 string
 	EndTime        time.Time
 	IsConsistent   bool
+	// HostEndTime is that of the manifest.
+	HostEndTime time.Time
+	// Versions is empty unless the manifest has readable watermarks.
+	Versions watermark.VersionSample
 	// Recorded is nil unless it is a continuous backup.
 	Recorded    *RecordedRange
 	RecordCount int64
@@ -184,6 +189,7 @@ func isForeignDocument(ctx context.Context, store blob.Store, name string) bool 
 
 func (s *Summary) setManifest(export *Export) {
 	s.Header, s.ManifestSHA256, s.EndTime, s.IsConsistent = export.Header, export.ManifestSHA256, export.EndTime, export.IsConsistent
+	s.HostEndTime, s.Versions = export.HostEndTime, export.ListMarks().SampleVersions()
 	count, isKnown := export.GetFinalRecordCount()
 	s.RecordCount, s.LacksRecordCount = count, !isKnown
 }

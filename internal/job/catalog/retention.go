@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -80,7 +81,7 @@ func (r retention) explainKeeping(entry *Entry, entries []*Entry) string {
 		return "running"
 	case isUnfinished && r.now.Sub(entry.getLastWriteTime()) <= max(r.keep, kvclient.DefaultMaxCheckpointAge):
 		return "running or resumable"
-	case r.now.Sub(entry.getLastWriteTime()) <= r.keep:
+	case r.now.Sub(entry.getLastWriteTime()) <= r.keep || r.now.Sub(r.getHostEndTime(entry)) <= r.keep:
 		return "within --keep"
 	case slices.ContainsFunc(entries, func(other *Entry) bool { return r.supersedes(other, entry) }):
 		return ""
@@ -96,9 +97,19 @@ func (r retention) explainKeeping(entry *Entry, entries []*Entry) string {
 
 // supersedes reports whether newer is a restorable and later state of every key that older has selected.
 // A time in the future is not trusted, and neither is an export that can vanish with the target of a link.
+// The cluster's clock may have been behind for older, so its host's clock and its watermarks can each contradict the order.
 func (r retention) supersedes(newer, older *Entry) bool {
 	return newer.GetState() == StateFinished && newer.ClusterID == older.ClusterID && newer.hasKeysOf(older) &&
-		!newer.isOutside && !newer.getLastWriteTime().After(r.now) && newer.isLaterThan(older)
+		!newer.isOutside && !newer.getLastWriteTime().After(r.now) && newer.isLaterThan(older) &&
+		!older.Versions.IsAheadOf(newer.Versions) && !r.getHostEndTime(older).After(cmp.Or(r.getHostEndTime(newer), newer.getStateTime()))
+}
+
+// getHostEndTime returns the zero time instead of one in the future, which shows that the host's clock was the wrong one.
+func (r retention) getHostEndTime(entry *Entry) time.Time {
+	if entry.HostEndTime.After(r.now) {
+		return time.Time{}
+	}
+	return entry.HostEndTime
 }
 
 // isLaterThan reports whether e has every write of other, and was written after it. A merge has the times of its input.

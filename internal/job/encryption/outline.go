@@ -9,7 +9,7 @@ import (
 // publicFields are the only fields, at any depth, that an outline keeps, so a new field is secret until it is listed
 // here. None may hold a key, a position or a hash of either: the hash of a short key or tag can be inverted.
 var publicFields = []string{
-	"format_version", "format", "cluster_id", "start_time", "end_time", "time", "sync_time", "cut_id", "cut_time", "uncut_time", "segment_count",
+	"format_version", "format", "cluster_id", "start_time", "end_time", "host_end_time", "time", "sync_time", "cut_id", "cut_time", "uncut_time", "segment_count",
 	"is_consistent", "merge", "base", "location", "manifest_sha256",
 	"files", "earlier_updates", "update_files", "catch_up_files", "hold_files", "has_earlier_hold_files",
 	"name", "size", "encrypted_size", "record_count", "updated_record_count", "deleted_key_count",

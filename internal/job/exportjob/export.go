@@ -169,7 +169,7 @@ func (o *ExportOptions) newHeader(ctx context.Context, cluster *kvclient.Client)
 	if err == nil {
 		clock, err = retryBelowFeatureLevel(ctx, kvclient.ErrInvalidArgument, func() (kvclient.Clock, error) { return cluster.FetchClock(ctx) })
 	}
-	if offset := clock.GetOffset(); err == nil && offset.Abs() > maxClockDifference {
+	if offset := time.Until(clock.Now()); err == nil && offset.Abs() > maxClockDifference {
 		job.PrintNotice(o.Progress, "warning: the cluster's clock is %v from this host's; the backup records the cluster's times", offset.Round(time.Second))
 	}
 	if err == nil && o.Base != nil {
@@ -191,7 +191,10 @@ func (o *ExportOptions) prepareManifest(ctx context.Context, cluster *kvclient.C
 	if err != nil {
 		return err
 	}
-	manifest.EndTime = clock.Now() // The parts have the times of their hosts.
+	_, manifest.EndTime = clock.GetBounds(time.Now()) // The parts have the times of their hosts.
+	if time.Since(manifest.EndTime) > maxClockDifference {
+		manifest.HostEndTime = time.Now().UTC()
+	}
 	if err := manifest.CountUpdatedRecords(ctx, store, o.Base); err != nil {
 		return fmt.Errorf("count the records after the update: %w", err)
 	}

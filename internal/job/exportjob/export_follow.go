@@ -175,7 +175,8 @@ func (f *backupFollower) waitForCut(ctx context.Context, clock kvclient.Clock) (
 
 // finishRound prepares the round after r, whose pages ended with err and are committed.
 func (f *backupFollower) finishRound(r *followRound, err error) {
-	f.minCutTime, f.cutDueTime, f.roundDuration = r.clock.Now(), time.Time{}, time.Since(r.startTime)
+	_, f.minCutTime = r.clock.GetBounds(time.Now())
+	f.cutDueTime, f.roundDuration = time.Time{}, time.Since(r.startTime)
 	switch {
 	case r.cut == nil && err == nil:
 		f.meter.FinishRound(r.startTime)

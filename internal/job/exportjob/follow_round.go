@@ -127,14 +127,16 @@ func (r *followRound) checkProgress(ctx context.Context) error {
 
 // commit requires r.mutex during a scan.
 func (r *followRound) commit(ctx context.Context, isWhole bool) error {
-	switch now := r.clock.Now(); {
+	syncTime, _ := r.clock.GetBounds(r.startTime)
+	_, endTime := r.clock.GetBounds(time.Now())
+	switch {
 	case r.commitErr != nil:
 	case r.cut != nil:
 		r.commitErr = r.writer.CommitCut(ctx, *r.cut, isWhole)
 	case isWhole:
-		r.commitErr = r.writer.Commit(ctx, now.Add(-time.Since(r.startTime)), now)
+		r.commitErr = r.writer.Commit(ctx, syncTime, endTime)
 	default:
-		r.commitErr = r.writer.Commit(ctx, time.Time{}, now)
+		r.commitErr = r.writer.Commit(ctx, time.Time{}, endTime)
 	}
 	if errors.Is(r.commitErr, archive.ErrFenced) {
 		return fmt.Errorf("%w: %w", job.ErrSuperseded, r.commitErr)

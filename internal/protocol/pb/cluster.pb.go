@@ -1468,9 +1468,11 @@ type ReportResponse struct {
 	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	SystemRoute      *Route `protobuf:"bytes,3,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
 	// The node's lease counts from this long before it sent the report.
-	LeaseAgeMs    uint32 `protobuf:"varint,4,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseAgeMs uint32 `protobuf:"varint,4,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
+	// The median of the nodes' clocks, or 0 if it is unknown.
+	ClusterTimeUnixNs int64 `protobuf:"varint,5,opt,name=cluster_time_unix_ns,json=clusterTimeUnixNs,proto3" json:"cluster_time_unix_ns,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -1527,6 +1529,13 @@ func (x *ReportResponse) GetSystemRoute() *Route {
 func (x *ReportResponse) GetLeaseAgeMs() uint32 {
 	if x != nil {
 		return x.LeaseAgeMs
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetClusterTimeUnixNs() int64 {
+	if x != nil {
+		return x.ClusterTimeUnixNs
 	}
 	return 0
 }
@@ -1902,13 +1911,14 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
 	"\rPartitionLoad\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12;\n" +
-	"\x1ascanned_records_per_second\x18\x02 \x01(\x02R\x17scannedRecordsPerSecond\"\xc0\x01\n" +
+	"\x1ascanned_records_per_second\x18\x02 \x01(\x02R\x17scannedRecordsPerSecond\"\xf1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\xd0\a\n" +
+	"leaseAgeMs\x12/\n" +
+	"\x14cluster_time_unix_ns\x18\x05 \x01(\x03R\x11clusterTimeUnixNs\"\xd0\a\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +

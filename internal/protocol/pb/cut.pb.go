@@ -149,7 +149,7 @@ func (CutStep_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_cut_proto_rawDescGZIP(), []int{5, 0}
 }
 
-// Cut is the controller's record of a cut. Times are its Unix milliseconds.
+// Cut is the controller's record of a cut. Times are Unix milliseconds of the cluster's clock.
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -168,8 +168,10 @@ type Cut struct {
 	IsRenewed bool `protobuf:"varint,10,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
 	// The longest time for which a node that answered has held its writes.
 	LongestPauseUs int64 `protobuf:"varint,11,opt,name=longest_pause_us,json=longestPauseUs,proto3" json:"longest_pause_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sum of the steps of the cluster's clock since time_ms. expiry_time_ms includes it.
+	ClockStepMs   int64 `protobuf:"varint,12,opt,name=clock_step_ms,json=clockStepMs,proto3" json:"clock_step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -275,6 +277,13 @@ func (x *Cut) GetIsRenewed() bool {
 func (x *Cut) GetLongestPauseUs() int64 {
 	if x != nil {
 		return x.LongestPauseUs
+	}
+	return 0
+}
+
+func (x *Cut) GetClockStepMs() int64 {
+	if x != nil {
+		return x.ClockStepMs
 	}
 	return 0
 }
@@ -978,7 +987,7 @@ var File_internal_protocol_pb_cut_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/pb/cut.proto\x12\x10telwick.internal\"\xc1\x02\n" +
+	"\x1einternal/protocol/pb/cut.proto\x12\x10telwick.internal\"\xe5\x02\n" +
 	"\x03Cut\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpause_id\x18\x02 \x01(\x06R\apauseId\x12\x1d\n" +
@@ -993,7 +1002,8 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\n" +
 	"is_renewed\x18\n" +
 	" \x01(\bR\tisRenewed\x12(\n" +
-	"\x10longest_pause_us\x18\v \x01(\x03R\x0elongestPauseUs\"4\n" +
+	"\x10longest_pause_us\x18\v \x01(\x03R\x0elongestPauseUs\x12\"\n" +
+	"\rclock_step_ms\x18\f \x01(\x03R\vclockStepMs\"4\n" +
 	"\aCutList\x12)\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x15.telwick.internal.CutR\x04cuts\"\x9e\x01\n" +
 	"\n" +

@@ -118,8 +118,10 @@ type HealthReport struct {
 	ClockTime int64 `protobuf:"varint,122,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
 	// Many clients are connecting, so the node should get no leadership from the balancer yet.
 	HasHandshakeSurge bool `protobuf:"varint,123,opt,name=has_handshake_surge,json=hasHandshakeSurge,proto3" json:"has_handshake_surge,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// How far the wall clock is ahead of the cluster's time. 0 if they agree, or if that is unknown.
+	ClockSkewMs   int64 `protobuf:"varint,125,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -299,6 +301,13 @@ func (x *HealthReport) GetHasHandshakeSurge() bool {
 	return false
 }
 
+func (x *HealthReport) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
+	}
+	return 0
+}
+
 type DialBackResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsReachable bool                   `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
@@ -382,7 +391,7 @@ var File_internal_protocol_pb_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xfc\x06\n" +
+	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xa0\a\n" +
 	"\fHealthReport\x12:\n" +
 	"\n" +
 	"disk_space\x18\x01 \x01(\x0e2\x1b.telwick.internal.DiskSpaceR\tdiskSpace\x12(\n" +
@@ -410,7 +419,8 @@ const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\x0fis_network_slow\x18y \x01(\bR\risNetworkSlow\x12\x1d\n" +
 	"\n" +
 	"clock_time\x18z \x01(\x03R\tclockTime\x12.\n" +
-	"\x13has_handshake_surge\x18{ \x01(\bR\x11hasHandshakeSurge\"\xec\x01\n" +
+	"\x13has_handshake_surge\x18{ \x01(\bR\x11hasHandshakeSurge\x12\"\n" +
+	"\rclock_skew_ms\x18} \x01(\x03R\vclockSkewMs\"\xec\x01\n" +
 	"\x10DialBackResponse\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1d\n" +
 	"\n" +

@@ -134,6 +134,7 @@ func (c *testCluster) GetMaxAtomicTagSize() int64     { return 0 }
 func (c *testCluster) IsBalancerOn() bool             { return true }
 func (c *testCluster) GetFeatureLevel() feature.Level { return feature.Level(c.featureLevel.Load()) }
 func (c *testCluster) IsAwaitingMajority() bool       { return false }
+func (c *testCluster) GetClockSkew() time.Duration    { return 0 }
 
 func (c *testCluster) GetWriteLatencyTarget() time.Duration { return writepolicy.DefaultTarget }
 func (c *testCluster) GetCheckInterval() time.Duration      { return 10 * time.Minute }

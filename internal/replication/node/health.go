@@ -127,7 +127,7 @@ func (l *loop) sampleHealth() health.Sample {
 		AreProbesUnanswered: l.config.Prober.IsUnanswered(), IsNetworkSlow: l.config.Prober.IsNetworkSlow(), StalledPeerIDs: l.health.stalledPeerIDs,
 	}
 	sample.ClockTime, sample.ClientHandshakeCount = l.environment.Time, l.server.CountClientHandshakes()
-	sample.IsAwaitingMajority = l.config.Cluster.IsAwaitingMajority()
+	sample.IsAwaitingMajority, sample.ClockSkew = l.config.Cluster.IsAwaitingMajority(), l.config.Cluster.GetClockSkew()
 	sample.LatestSyncLatency, sample.HasSynced = l.health.syncs.TakeLatency()
 	if len(sample.BlockedNodeIDs) > 0 {
 		sample.BlockedAddress = l.config.Dialer.Identity().Address

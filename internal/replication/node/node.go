@@ -46,6 +46,8 @@ type Cluster interface {
 	MayServe() bool
 	// IsAwaitingMajority reports whether the node reaches other nodes, but too few for a lease.
 	IsAwaitingMajority() bool
+	// GetClockSkew supplies health.Sample.ClockSkew.
+	GetClockSkew() time.Duration
 	// IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
 	IsDirectoryConfirmed() bool
 	// ListUncontactedNodes returns some of the nodes whose answers would confirm the directory.
