@@ -147,7 +147,7 @@ func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
 	} else if part.isSystem {
 		host = slices.MaxFunc(p.Reports, compareDirectoryVersions)
 	}
-	record := &pb.RecoveryRecord{Timeline: p.Timeline, Time: p.Time.UnixMilli(), Quorum: rebuilt.Quorum}
+	record := &pb.RecoveryRecord{Timeline: p.Timeline, Time: p.Time.UnixMilli(), Quorum: rebuilt.Quorum, HolderNodeIds: rebuilt.HolderNodeIds}
 	// The system partition keeps its ID, and routes order its terms by the recovery epoch.
 	recoveryEpoch := p.epoch
 	if rebuilt.Quorum == pb.Quorum_QUORUM_PRESENT && !part.isSystem {

@@ -703,8 +703,10 @@ type RecoveryRecord struct {
 	// The number of the timeline that the recovery began.
 	Timeline uint64 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Unix milliseconds.
-	Time          int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Quorum        Quorum `protobuf:"varint,3,opt,name=quorum,proto3,enum=telwick.internal.Quorum" json:"quorum,omitempty"`
+	Time   int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Quorum Quorum `protobuf:"varint,3,opt,name=quorum,proto3,enum=telwick.internal.Quorum" json:"quorum,omitempty"`
+	// The present nodes that had records of the interval. They retain those until the repair has ended, and serve patches from them.
+	HolderNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=holder_node_ids,json=holderNodeIds,proto3" json:"holder_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +760,13 @@ func (x *RecoveryRecord) GetQuorum() Quorum {
 		return x.Quorum
 	}
 	return Quorum_QUORUM_LOST
+}
+
+func (x *RecoveryRecord) GetHolderNodeIds() []uint64 {
+	if x != nil {
+		return x.HolderNodeIds
+	}
+	return nil
 }
 
 // Move names the replicas that a membership change adds and removes. Either may be 0.
@@ -3463,11 +3472,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vFailedCheck\x12\x1d\n" +
 	"\n" +
 	"clean_time\x18\x01 \x01(\x03R\tcleanTime\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"r\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\x9a\x01\n" +
 	"\x0eRecoveryRecord\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
-	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\"\xd0\x01\n" +
+	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\x12&\n" +
+	"\x0fholder_node_ids\x18\x04 \x03(\x04R\rholderNodeIds\"\xd0\x01\n" +
 	"\x04Move\x12(\n" +
 	"\x10added_replica_id\x18\x01 \x01(\x04R\x0eaddedReplicaId\x12,\n" +
 	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\x125\n" +

@@ -130,7 +130,10 @@ func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error 
 		return err
 	}
 	if !state.Descriptor().IsSystem() {
-		span := state.ExportRetainedSpan()
+		span := exportPatchSource(state)
+		if isDifferent {
+			span = state.ExportRetainedSpan()
+		}
 		span.IsDifferent, a.retained = isDifferent, append(a.retained, span)
 	}
 	for _, right := range rightSides {

@@ -66,15 +66,31 @@ func (p *patcher) runRound(r *replica) (continues bool) {
 		return false
 	}
 	found = slices.DeleteFunc(found, func(damage storage.Damage) bool { return !damage.IsPatchable() })
-	for _, member := range queryLoop(p.executor, func(*loop) []*pb.Member { return r.group.Descriptor().Members }) {
-		if member.NodeId == p.config.NodeID {
+	for _, nodeID := range listPatchSources(queryLoop(p.executor, func(*loop) *pb.Descriptor { return r.group.Descriptor() })) {
+		if nodeID == p.config.NodeID {
 			continue
 		}
-		if found, err = p.patchFromPeer(r, member.NodeId, found); err != nil && ctx.Err() == nil {
-			r.group.Logger().Warn("patching a damaged block file failed", "from", member.NodeId, "error", err)
+		if found, err = p.patchFromPeer(r, nodeID, found); err != nil && ctx.Err() == nil {
+			r.group.Logger().Warn("patching a damaged block file failed", "from", nodeID, "error", err)
 		}
 	}
 	return true
+}
+
+// listPatchSources returns the nodes of the members, and then those that may retain the replicas which a recovery has replaced.
+func listPatchSources(descriptor *pb.Descriptor) (nodeIDs []uint64) {
+	for _, member := range descriptor.GetMembers() {
+		nodeIDs = append(nodeIDs, member.NodeId)
+	}
+	if len(descriptor.ListVoters()) >= pb.ReplicationFactor {
+		return nodeIDs
+	}
+	for _, nodeID := range descriptor.GetLastRecovery().GetHolderNodeIds() {
+		if !slices.Contains(nodeIDs, nodeID) {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
 }
 
 // patchFromPeer returns the damage that remains, also after an error.

@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -44,7 +46,9 @@ func (s *State) Rebuild(descriptor *pb.Descriptor) (*State, error) {
 	exported := survivor.Export()
 	exported.Partition, exported.Splits = descriptor, nil
 	exported.Applied.Index, exported.Applied.Term = initialIndex, initialTerm
-	return Import(exported), nil
+	rebuilt := Import(exported)
+	rebuilt.fileMarks = slices.Clone(s.fileMarks)
+	return rebuilt, nil
 }
 
 // GetHeadBranchID returns the ID of the history's last branch.
