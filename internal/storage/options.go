@@ -37,6 +37,8 @@ type Options struct {
 	// A Pin keeps them for up to GetMaxPinAge longer.
 	GetPurgeAfter, GetMaxPinAge func() time.Duration
 	Log                         WriteAheadLog
+	// MarksQuarantinedRecords, unless nil, reports whether Quarantine may use jsonl.AppendQuarantinedRecord.
+	MarksQuarantinedRecords func() bool
 	// GetBallastSize returns the bytes that FS does not report as free, and releases when a write needs them.
 	GetBallastSize func() uint64
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.

@@ -75,7 +75,11 @@ func (e *Engine) runQuarantineWriter(span Span, name string, write func(*quarant
 	}
 	// Close only repeats a read error.
 	defer view.Close()
-	return write(&quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger})
+	appendRecord := jsonl.AppendRecord
+	if e.options.MarksQuarantinedRecords != nil && e.options.MarksQuarantinedRecords() {
+		appendRecord = jsonl.AppendQuarantinedRecord
+	}
+	return write(&quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger, appendRecord: appendRecord})
 }
 
 type quarantineWriter struct {
@@ -85,6 +89,7 @@ type quarantineWriter struct {
 	file            vfs.File
 	logger          *slog.Logger
 	lines           []byte
+	appendRecord    func(dst, key, value []byte, version uint64) []byte
 	// createdPaths holds the file and the links of the current writeCopy.
 	createdPaths []string
 	// linkedIntervals holds what each of its links keeps, by path.
@@ -177,7 +182,7 @@ func (w *quarantineWriter) linkFile(file *blockfile.File, interval position.Inte
 }
 
 func (w *quarantineWriter) AddRecord(row *block.Row) {
-	w.lines = jsonl.AppendRecord(w.lines, row.Key, row.Value, row.Version)
+	w.lines = w.appendRecord(w.lines, row.Key, row.Value, row.Version)
 }
 
 func (w *quarantineWriter) Flush() error {

@@ -98,6 +98,8 @@ func TestDeletedValueLeavesAQuarantinedReplicaWithinPurgeAfter(t *testing.T) {
 			names, _ := node.Disk.List(quarantineDirectory) // It is absent at first.
 			return len(names) > 0
 		})
+		synctest.Wait()
+		require.NotEmpty(c, virtualcluster.FindFilesWith(c.T, node.Disk, quarantineDirectory, []byte(`"quarantined":true`)))
 		c.requireErasure(node, values)
 		require.Empty(c, virtualcluster.ListNames(c.T, node.Disk, quarantineDirectory, ""))
 	})

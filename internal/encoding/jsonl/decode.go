@@ -22,12 +22,13 @@ const MaxLineSize = 8 << 20
 // Reader reads records. It uses jsontext because encoding/json replaces invalid UTF-8 and
 // unpaired surrogates, which would change keys and values without an error.
 type Reader struct {
-	lines      *bufio.Scanner
-	lineNumber int
-	line       bytes.Buffer
-	decoder    jsontext.Decoder
-	record     page.Record
-	text       []byte
+	lines         *bufio.Scanner
+	lineNumber    int
+	line          bytes.Buffer
+	decoder       jsontext.Decoder
+	record        page.Record
+	text          []byte
+	isQuarantined bool
 }
 
 // NewReader returns a reader of the UTF-8 text in source.
@@ -64,6 +65,9 @@ func (r *Reader) Read() (page.Record, error) {
 	return page.Record{}, io.EOF
 }
 
+// IsQuarantined reports whether the last record is from AppendQuarantinedRecord.
+func (r *Reader) IsQuarantined() bool { return r.isQuarantined }
+
 func (r *Reader) parseLine(line []byte) error {
 	if line[0] != '{' {
 		return fmt.Errorf("expected one JSON object on each line, with no array, comment or other text around it, but the line starts with %q",
@@ -89,7 +93,7 @@ func (r *Reader) parseObject() error {
 		return err
 	}
 	keyCount, valueCount := 0, 0
-	r.record.Version = 0
+	r.record.Version, r.isQuarantined = 0, false
 	for r.decoder.PeekKind() != '}' {
 		token, err := r.decoder.ReadToken()
 		if err != nil {
@@ -109,6 +113,10 @@ func (r *Reader) parseObject() error {
 			r.record.Value, err = r.decodeField(r.record.Value[:0], name, content)
 		case "version":
 			r.record.Version, _ = strconv.ParseUint(string(bytes.Trim(content, `"`)), 10, 64)
+		case "quarantined":
+			if r.isQuarantined = content.Kind() == 't'; !r.isQuarantined {
+				err = errors.New(`field "quarantined" must be true or absent`)
+			}
 		default:
 			err = fmt.Errorf(`unknown field %.80q: a record has only "key", "value" and "version"`, name)
 		}

@@ -22,6 +22,14 @@ func AppendRecord(dst, key, value []byte, version uint64) []byte {
 	return appendVersion(dst, version)
 }
 
+// AppendQuarantinedRecord is AppendRecord with the field "quarantined", which keeps an import from replacing newer values by default.
+// It needs feature level 3: release 0.4.0 takes such a line for damage, and would erase it.
+func AppendQuarantinedRecord(dst, key, value []byte, version uint64) []byte {
+	dst = AppendField(append(dst, '{'), "key", key)
+	dst = AppendField(append(dst, ','), "value", value)
+	return appendVersion(append(dst, `,"quarantined":true`...), version)
+}
+
 // AppendKey appends the line of a record without its value, as a keys-only scan prints it.
 func AppendKey(dst, key []byte, version uint64) []byte {
 	return appendVersion(AppendField(append(dst, '{'), "key", key), version)

@@ -5,7 +5,9 @@ import (
 	"regexp"
 	"strconv"
 
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -24,8 +26,20 @@ func checkQuarantinedFile(path string, mode ImportMode) error {
 		return job.NewInputError("%s is a quarantined replica of the system partition, which holds the cluster's metadata and no user keys; "+
 			"import only the other files", name)
 	case mode == ImportDefault:
-		return job.NewInputError("%s holds quarantined records, which may be outdated: pass --if-absent to restore only the missing keys, "+
-			"or --overwrite to also replace newer values", name)
+		return newQuarantinedError(name)
 	}
 	return nil
+}
+
+// checkQuarantinedRecord is checkQuarantinedFile for the last record of reader, whatever the name of its file.
+func checkQuarantinedRecord(reader textfile.RecordReader, mode ImportMode) error {
+	if lines, isJSON := reader.(*jsonl.Reader); isJSON && lines.IsQuarantined() && mode == ImportDefault {
+		return newQuarantinedError("the input")
+	}
+	return nil
+}
+
+func newQuarantinedError(source string) error {
+	return job.NewInputError("%s holds quarantined records, which may be outdated: pass --if-absent to restore only the missing keys, "+
+		"or --overwrite to also replace newer values", source)
 }

@@ -109,6 +109,9 @@ func (t *textInput) readStream(ctx context.Context, source io.Reader, visit func
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
+			err = checkQuarantinedRecord(reader, t.options.Mode)
+		}
+		if err == nil {
 			err = visit(record)
 		}
 	}

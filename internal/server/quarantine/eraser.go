@@ -191,7 +191,7 @@ func (e *Eraser) checkLiveReplicas(ctx context.Context, progress *itemProgress) 
 
 // eraseItem judges the item again, since a recovery may have lost more writes, and replaces it by its remainder.
 func (e *Eraser) eraseItem(ctx context.Context, listed item, progress *itemProgress) error {
-	writer := newRemainderWriter(e.Layout.FS, listed.getStem())
+	writer := newRemainderWriter(e.Layout.FS, listed.getStem(), e.Settings.GetFeatureLevel())
 	defer writer.close()
 	renewed, err := e.judgeItem(ctx, listed, writer)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/replication/offline"
 )
 
@@ -32,6 +33,7 @@ type remainderWriter struct {
 	stem                               string
 	records, deletions, unprovenMarker lineFile
 	isCommitted                        bool
+	appendRecord                       func(dst, key, value []byte, version uint64) []byte
 }
 
 // lineFile is created at its first flush.
@@ -41,13 +43,17 @@ type lineFile struct {
 	lines []byte
 }
 
-func newRemainderWriter(fs vfs.FS, stem string) *remainderWriter {
-	return &remainderWriter{fs: fs, stem: stem, records: lineFile{path: stem + temporarySuffix}, deletions: lineFile{path: stem + deletionsSuffix},
+func newRemainderWriter(fs vfs.FS, stem string, level feature.Level) *remainderWriter {
+	appendRecord := jsonl.AppendRecord
+	if level >= feature.Level3 {
+		appendRecord = jsonl.AppendQuarantinedRecord
+	}
+	return &remainderWriter{fs: fs, stem: stem, appendRecord: appendRecord, records: lineFile{path: stem + temporarySuffix}, deletions: lineFile{path: stem + deletionsSuffix},
 		unprovenMarker: lineFile{path: stem + unprovenSuffix}}
 }
 
 func (w *remainderWriter) addRecord(record page.Record) error {
-	w.records.lines = jsonl.AppendRecord(w.records.lines, record.Key, record.Value, record.Version)
+	w.records.lines = w.appendRecord(w.records.lines, record.Key, record.Value, record.Version)
 	return w.flushIfFull(&w.records)
 }
 
