@@ -118,7 +118,8 @@ func describeRecoveryResult(result *admin.RecoveryResult) []string {
 				keys[index] = strconv.Quote(string(key))
 			}
 			uncommitted = append(uncommitted, fmt.Sprintf("The interval from %s keeps %d writes whose callers may have seen a failure. Keys: %s",
-				interval.Start.Token(), interval.UncommittedRecordCount, strings.Join(keys, " ")))
+				interval.Start.Token(), interval.UncommittedRecordCount, strings.Join(keys, " ")),
+				fmt.Sprintf("After the recovery, node %d lists all of them in v1/store/set-aside/uncommitted-*.keys of its data directory.", interval.SourceNodeID))
 		}
 	}
 	return append(lines, uncommitted...)

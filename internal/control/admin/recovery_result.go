@@ -31,6 +31,8 @@ type RecoveredInterval struct {
 	LastWriteTime          time.Time `json:"last_write_time,omitzero"`
 	UncommittedKeys        [][]byte  `json:"uncommitted_keys_base64,omitempty"`
 	UncommittedRecordCount uint64    `json:"uncommitted_record_count,omitempty"`
+	// SourceNodeID is the node whose records continue. It stores all uncommitted keys.
+	SourceNodeID uint64 `json:"source_node_id,omitempty"`
 }
 
 func describePlan(plan *pb.RecoveryPlan, absentNodeIDs []uint64) *RecoveryResult {
@@ -44,6 +46,9 @@ func describePlan(plan *pb.RecoveryPlan, absentNodeIDs []uint64) *RecoveryResult
 		interval := RecoveredInterval{
 			Start: bounds.Start, End: bounds.End, Quorum: rebuilt.Quorum.Name(),
 			UncommittedKeys: rebuilt.UncommittedKeys, UncommittedRecordCount: rebuilt.UncommittedRecordCount,
+		}
+		if members := rebuilt.Partition.Members; len(members) > 0 {
+			interval.SourceNodeID = members[0].NodeId
 		}
 		if rebuilt.LastWriteTime != 0 {
 			interval.LastWriteTime = time.UnixMilli(rebuilt.LastWriteTime).UTC()

@@ -101,6 +101,9 @@ func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error 
 	if tail.isStored {
 		a.replacedLogs = append(a.replacedLogs, id)
 	}
+	if err := a.storeUncommittedKeys(state.Descriptor(), id, tail); err != nil {
+		return fmt.Errorf("list the uncommitted writes of partition %d: %w", partitionID, err)
+	}
 	applier, rightSides := statemachine.NewApplier(a.engine, state), []*statemachine.State{}
 	var applyErr error
 	err = a.logs.visitEntries(id, state.AppliedIndex(), tail.last.Index, func(entry statemachine.Entry) error {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
@@ -16,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// maxUncommittedKeyCount bounds HeldSpan.UncommittedKeys.
+// maxUncommittedKeyCount bounds HeldSpan.UncommittedKeys. ApplyPlan stores all of them.
 const maxUncommittedKeyCount = 1000
 
 // spanReporter builds a SealReport from the store and the logs.
@@ -221,15 +220,8 @@ func recordWrites(span *pb.HeldSpan, entry statemachine.Entry, isCommitted bool)
 			return
 		}
 		span.UncommittedRecordCount += uint64(len(request.Mutations)) + uint64(request.Run.GetRecordCount())
-		for _, mutation := range request.Mutations {
-			addUncommittedKey(span, mutation.Key)
-		}
-		if request.Run != nil && len(span.UncommittedKeys) < maxUncommittedKeyCount {
-			// The leader has validated the run.
-			_ = new(block.Decoder).VisitRecords(request.Run.Blocks, func(row *block.Row) error {
-				addUncommittedKey(span, row.Key)
-				return nil
-			})
+		if len(span.UncommittedKeys) < maxUncommittedKeyCount {
+			visitWrittenKeys(request, func(key []byte) { addUncommittedKey(span, key) })
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (e *Eraser) Run(ctx context.Context) {
 }
 
 func (e *Eraser) visitItems(ctx context.Context) {
+	_ = e.eraseKeyLists() // The next poll repeats it, and the alert on quarantined data lasts meanwhile.
 	items, err := e.listItems()
 	if err != nil || e.Node.IsQuarantining() {
 		return // The next poll repeats the listing.
@@ -133,8 +134,7 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 	if err := e.updateVerdict(ctx, listed, progress); err != nil {
 		return err
 	}
-	purgeAfter := e.Settings.GetPurgeAfter()
-	if !e.isErasable(progress.verdict) || e.Now().Sub(listed.getTime()) < purgeAfter-purgeAfter/erasureTimeDivisor {
+	if !e.isErasable(progress.verdict) || !e.isDue(listed.getTime()) {
 		return nil
 	}
 	if err := e.checkLiveReplicas(ctx, progress); err != nil {
@@ -167,6 +167,12 @@ func (e *Eraser) updateVerdict(ctx context.Context, listed item, progress *itemP
 		e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount, "is_unproven", v.isUnproven)
 	}
 	return nil
+}
+
+// isDue reports whether the erasure of data that was quarantined at quarantineTime must start.
+func (e *Eraser) isDue(quarantineTime time.Time) bool {
+	purgeAfter := e.Settings.GetPurgeAfter()
+	return e.Now().Sub(quarantineTime) >= purgeAfter-purgeAfter/erasureTimeDivisor
 }
 
 // isErasable is false for lost writes at feature level 1, because release 0.3.0 could not salvage their remainder.
