@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 )
 
@@ -167,14 +168,21 @@ func newHoldListCommand() *cobra.Command {
 	caseID, isJSON := addCaseFlag(command, "list only the holds of the case with this `ID`"), addJSONFlag(command)
 	var cutID string
 	command.Flags().Var((*cutIDValue)(&cutID), "cut", "list the holds of the cut with this `ID`")
+	var bounds scanrange.Parameters
+	command.Flags().StringVar(&bounds.Token, "token", "", "list only the holds that cover a position from this token on")
+	command.Flags().StringVar(&bounds.End, "end", "", "list only the holds that cover a position before this token")
 	return setStoreAction(command, func(ctx context.Context, store *kvclient.Client, _ []string) error {
-		query := kvclient.HoldQuery{Interval: position.All(), Case: *caseID, Cut: cutID}
+		interval, err := bounds.Resolve()
+		if err != nil {
+			return err
+		}
+		query := kvclient.HoldQuery{Interval: interval, Case: *caseID, Cut: cutID}
 		if cutID != "" {
 			cut, err := store.GetCut(ctx, cutID)
 			if err != nil {
 				return err
 			}
-			query.Interval = cut.Interval
+			query.Interval = interval.Intersect(cut.Interval)
 		}
 		holds := store.ListHolds(ctx, query)
 		if *isJSON {
