@@ -159,7 +159,7 @@ func describeNewCluster(clusterID string) []string {
 		fmt.Sprintf("The present nodes are now cluster %s, which is also its name. The absent nodes remain the former cluster.", clusterID),
 		"1. Keep the absent nodes stopped, and remove their addresses from --endpoints and --join: they can still serve the former cluster.",
 		fmt.Sprintf("2. Restart every client. Give those that are pinned --cluster-id %s.", clusterID),
-		fmt.Sprintf("3. Start empty nodes with --cluster-name %s.", clusterID),
+		fmt.Sprintf("3. Start empty nodes with --cluster-name %s. Set it for the present nodes too, which need it after a disk is replaced.", clusterID),
 		"4. Start each backup chain again with a full export in a new location. Checkpoints and watermarks of the former cluster are refused.",
 		"5. Audit the legal holds against each former baseline with --allow-foreign-baseline, and export a new baseline.",
 	}

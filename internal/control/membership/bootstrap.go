@@ -24,7 +24,7 @@ const reservationTimeout = 10 * time.Second
 
 func (j *joiner) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription, error) {
 	description := &pb.NodeDescription{ClusterId: j.identity.GetClusterID(), MaxInitialReplicaCount: j.maxInitialReplicaCount,
-		Incarnation: j.identity.GetIncarnation()}
+		Incarnation: j.identity.GetIncarnation(), FormerClusterId: j.formerCluster.ID}
 	if description.ClusterId == "" {
 		// A reservation must not appear to have expired while handleFound is saving its outcome.
 		j.identity.Inspect(func(state *pb.MemberState) {

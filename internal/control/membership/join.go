@@ -123,7 +123,7 @@ func (j *joiner) joinThrough(ctx context.Context, address string) error {
 	if clusterID == "" || response.NodeId == 0 || (response.BootstrapConfig != nil && response.BootstrapConfig.Validate() != nil) {
 		return fmt.Errorf("%s sent a malformed response to a join request", address)
 	}
-	if err := checkClusterName(j.clusterName, address, cmp.Or(response.ClusterName, clusterID)); err != nil {
+	if err := checkClusterName(j.clusterName, j.formerCluster.ID, address, cmp.Or(response.ClusterName, clusterID)); err != nil {
 		return err
 	}
 	err = j.identity.Update(func(state *pb.MemberState) error {
@@ -197,7 +197,7 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	if description.Node.GetStoreId() != request.StoreId {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another node answers at the advertised address %s", request.Address)
 	}
-	if err := checkClusterName(description.ClusterName, j.identity.GetAddress(), j.identity.GetClusterName()); err != nil {
+	if err := checkClusterName(description.ClusterName, description.FormerClusterId, j.identity.GetAddress(), j.identity.GetClusterName()); err != nil {
 		return nil, err
 	}
 	// A disk from just before a join lacks its ID, and the system partition may be waiting for that node.

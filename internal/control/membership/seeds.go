@@ -34,9 +34,10 @@ func chooseSeeds(seeds []string, maxCount int) (chosen []string) {
 }
 
 // checkClusterName returns WRONG_CLUSTER if expectedName, the --cluster-name of an empty node, is set and
-// is not actualName, the name of the cluster of the member at address.
-func checkClusterName(expectedName, address, actualName string) error {
-	if expectedName == "" || expectedName == actualName {
+// is not actualName, the name of the cluster of the member at address. A recovery that changes the cluster ID makes that ID
+// the name, so the node also accepts formerClusterID, which may be empty.
+func checkClusterName(expectedName, formerClusterID, address, actualName string) error {
+	if expectedName == "" || expectedName == actualName || (formerClusterID != "" && formerClusterID == actualName) {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%s belongs to the cluster named %q, and --cluster-name is %q; correct --join or --cluster-name",
@@ -81,7 +82,7 @@ func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err err
 	})
 	for index, address := range seeds {
 		clusterID := descriptions[index].GetClusterId()
-		switch nameErr := checkClusterName(j.clusterName, address, cmp.Or(descriptions[index].GetClusterName(), clusterID)); {
+		switch nameErr := checkClusterName(j.clusterName, j.formerCluster.ID, address, cmp.Or(descriptions[index].GetClusterName(), clusterID)); {
 		case errs[index] != nil:
 		case clusterID == "":
 			errs[index] = fmt.Errorf("%s has not joined a cluster", address)

@@ -398,9 +398,11 @@ type NodeDescription struct {
 	// See Identity.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// From a member, as in MemberState. From any other node, its --cluster-name.
-	ClusterName   string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterName string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// The cluster of the node's quarantined or deleted state.
+	FormerClusterId string `protobuf:"bytes,41,opt,name=former_cluster_id,json=formerClusterId,proto3" json:"former_cluster_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeDescription) Reset() {
@@ -471,6 +473,13 @@ func (x *NodeDescription) GetIncarnation() uint64 {
 func (x *NodeDescription) GetClusterName() string {
 	if x != nil {
 		return x.ClusterName
+	}
+	return ""
+}
+
+func (x *NodeDescription) GetFormerClusterId() string {
+	if x != nil {
+		return x.FormerClusterId
 	}
 	return ""
 }
@@ -1806,7 +1815,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11lease_memberships\x187 \x03(\v2!.telwick.internal.LeaseMembershipR\x10leaseMemberships\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x02\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
@@ -1814,7 +1823,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\x129\n" +
 	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12!\n" +
-	"\fcluster_name\x18( \x01(\tR\vclusterName\"\xd1\x01\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\x12*\n" +
+	"\x11former_cluster_id\x18) \x01(\tR\x0fformerClusterId\"\xd1\x01\n" +
 	"\vReservation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
