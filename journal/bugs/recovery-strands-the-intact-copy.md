@@ -7,6 +7,8 @@
 **Fix.** The recovery's record in the descriptor names the nodes that held the interval. Their retained spans keep the hashes of their last writes, and the replica asks them for patches until it has three voters.
 The rebuilt replica inherits its file marks, so a peer that lacks only later writes serves too. A span that differed from a majority serves none.
 
+**Failed attempt.** Inheriting the marks alone still failed on real processes in 4 of 9 runs. The power cut had taken the unflushed marks, and the replay of the plan set none. It now marks the files first.
+
 **Not built.** Choosing another source in a second recovery. A patch loses no write, and that could.
 
 **Test.** `TestRebuiltPartitionIsPatchedFromAReplacedReplica`.

@@ -105,6 +105,7 @@ func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error 
 		return fmt.Errorf("list the uncommitted writes of partition %d: %w", partitionID, err)
 	}
 	applier, rightSides := statemachine.NewApplier(a.engine, state), []*statemachine.State{}
+	applier.MarkFiles() // A peer that lacks the replayed writes can then patch the earlier files.
 	var applyErr error
 	err = a.logs.visitEntries(id, state.AppliedIndex(), tail.last.Index, func(entry statemachine.Entry) error {
 		var result statemachine.Result

@@ -16,12 +16,9 @@ func TestRebuiltPartitionIsPatchedFromAReplacedReplica(t *testing.T) {
 				value := c.putBlock("damaged")
 				c.putBlock("other")
 				c.rewriteStores(1, 2, 3)
-				c.putKeys("early", 1)
-				c.flushStores(1, 2, 3)
 				if isPeerBehind {
 					c.isolateNode(2)
-					c.putKeys("late", 1)
-					c.flushStores(1)
+					c.putKeys("late", 1) // Node 1 has it only in its log after the reboot.
 				}
 				c.crashNode(3)
 				c.rebootNode(1)
