@@ -6,9 +6,10 @@
 
 **Fix.** Without a shared version, a live key that the quarantined data lacks is an unproven deletion if its version precedes the end of the quarantined history.
 If the cluster continues that history, no such key exists, so the rule adds no false report.
+A log without its store has no history. Each key that it deletes, in an entry that the cluster is not known to have, is an unproven deletion if the cluster has that key.
 
-**Still open.** Data without a readable history has no end version. Keeping it whole would keep deleted values after every corrupt store.
+**Still open.** Data with neither a readable history nor the delete in its log has no end version and no known bounds, so every later key would pass for a lost deletion. Keeping it whole would keep deleted values after every corrupt store.
 
-**Test.** `TestLostDeletionIsKeptWithoutASharedVersion`.
+**Test.** `TestLostDeletionIsKeptWithoutASharedVersion`, `TestLostDeletionInALogWithoutAStoreIsReportedAndKept`.
 
-**Cost.** In those cases the judge reads every live record of the interval.
+**Cost.** In those cases the judge reads every live record of the interval. A log without its store takes memory for its deleted keys.

@@ -32,6 +32,8 @@ type Copy struct {
 	HoldTables []*hold.Table
 	// logged holds the applied write entries of the replicas without a state, in the order of their versions.
 	logged []loggedEntry
+	// deletionIndexes holds, for each key that those entries delete, the index in logged of the last that does.
+	deletionIndexes map[string]int
 }
 
 // IsDamage reports whether problem says something about the data. After any other, another attempt may read more.

@@ -145,6 +145,7 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 			if _, err := r.applyEntry(ctx, applier, state, entry); err != nil {
 				return err
 			}
+			r.recordDeletions(entry)
 			r.logged = append(r.logged, loggedEntry{term: stored.GetTerm(), index: stored.GetIndex(), endVersion: state.NewWatermark().NextVersion})
 		}
 	}

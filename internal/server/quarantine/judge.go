@@ -182,6 +182,30 @@ func (j *spanJudge) judgeRecord(record page.Record) error {
 	return j.sink.addRecord(record)
 }
 
+// judgeLoggedDeletions takes the deletes of a span without a history, which only its log shows. It must follow the last judgeRecord.
+func (j *spanJudge) judgeLoggedDeletions(source *offline.Copy) error {
+	j.liveRecords, j.liveInterval = nil, position.Interval{}
+	for _, key := range source.ListLoggedDeletions(j.quarantined.Interval()) {
+		p := position.OfKey(key)
+		if err := cmp.Or(j.skipLiveRecords(p), j.loadHistory(p)); err != nil {
+			return err
+		}
+		if source.IsLoggedDeletionIn(j.live, key) {
+			continue
+		}
+		live, err := j.takeLiveRecord(p)
+		if err == nil && live != nil {
+			// The live record may follow the delete.
+			j.verdict.deletionCount, j.verdict.isUnproven = j.verdict.deletionCount+1, true
+			err = j.sink.addDeletion(live.Key, live.Version)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // loadLivePage makes j.liveInterval contain p. j.live must be the history at p.
 func (j *spanJudge) loadLivePage(p position.Position) (err error) {
 	if j.liveInterval.Contains(p) {

@@ -173,7 +173,10 @@ func (s *stateSource) visitRecords(ctx context.Context, interval position.Interv
 		return err
 	}
 	defer view.Close() // It only repeats a read error.
-	return view.VisitReadable(ctx, &judgingSink{source: s, judge: j})
+	if err := view.VisitReadable(ctx, &judgingSink{source: s, judge: j}); err != nil || j.hasHistory() {
+		return err
+	}
+	return j.judgeLoggedDeletions(s.copy)
 }
 
 // close returns the failure, which makes the verdict void.
