@@ -98,8 +98,10 @@ type Client struct {
 	lastSequence        atomic.Uint64
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
-	pageBuffers   sync.Pool
-	symbolTables  symbolTableCache
+	// partitionOffsetsMs replaces it, by ID, for each partition that has refused an issue time. It is nil before the first.
+	partitionOffsetsMs atomic.Pointer[sync.Map]
+	pageBuffers        sync.Pool
+	symbolTables       symbolTableCache
 	// A listing takes far less time than another page, so their latencies are kept apart.
 	pageHealth, listingHealth pageHealth
 	buffers                   *bufferpool.Pool

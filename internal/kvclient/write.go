@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,14 +65,35 @@ func executeWrite(ctx context.Context, b *batcher, o *operation, options []Write
 
 // requestID identifies a write for deduplication, together with the client's ID.
 type requestID struct {
-	sequence   uint64
-	issuedAtMs int64
+	sequence uint64
+	// issuedAtMs includes clockOffsetMs.
+	issuedAtMs, clockOffsetMs int64
 }
 
 func (c *Client) newRequestID() requestID { return c.newRequestIDWithOffset(c.clockOffsetMs.Load()) }
 
 func (c *Client) newRequestIDWithOffset(clockOffsetMs int64) requestID {
-	return requestID{sequence: c.lastSequence.Add(1), issuedAtMs: time.Now().UnixMilli() + clockOffsetMs}
+	return requestID{sequence: c.lastSequence.Add(1), issuedAtMs: time.Now().UnixMilli() + clockOffsetMs, clockOffsetMs: clockOffsetMs}
+}
+
+// recordClockOffset also sets the offset of the partitions that have refused nothing, because the local clock is the likeliest cause.
+func (c *Client) recordClockOffset(partitionID uint64, clockOffsetMs int64) {
+	c.clockOffsetMs.Store(clockOffsetMs)
+	c.partitionOffsetsMs.CompareAndSwap(nil, &sync.Map{})
+	c.partitionOffsetsMs.Load().Store(partitionID, clockOffsetMs)
+}
+
+// adoptPartitionOffset replaces id, under which nothing has had an effect, if its partition has another clock.
+// A first attempt with the wrong time would make the outcome unknown if it got no answer.
+func (c *Client) adoptPartitionOffset(id *requestID, locate func() (*pb.Route, error)) {
+	offsets := c.partitionOffsetsMs.Load()
+	if offsets == nil {
+		return
+	}
+	route, _ := locate() // The exchange handles the error.
+	if offsetMs, isKnown := offsets.Load(route.GetPartition().GetPartitionId()); isKnown && offsetMs.(int64) != id.clockOffsetMs {
+		*id = c.newRequestIDWithOffset(offsetMs.(int64))
+	}
 }
 
 // sendWrites sends operations as one request, and sets the result of each.
@@ -171,6 +193,9 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		method = wire.MethodWriteLevel2
 	}
 	values := c.encodeValues(request)
+	if !state.mayHaveEffect {
+		c.adoptPartitionOffset(id, locate)
+	}
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		var e exchange[*pb.WriteResponse]
@@ -197,7 +222,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
 		clockOffsetMs := pb.ToError(err).PartitionTime - time.Now().UnixMilli()
 		if isExpired {
-			c.clockOffsetMs.Store(clockOffsetMs)
+			c.recordClockOffset(request.PartitionId, clockOffsetMs)
 			err = classifyError(err)
 		}
 		// Under a new ID, the write would take effect again if an earlier attempt already has.

@@ -128,6 +128,7 @@ func (l *loop) sampleHealth() health.Sample {
 	}
 	sample.ClockTime, sample.ClientHandshakeCount = l.environment.Time, l.server.CountClientHandshakes()
 	sample.IsAwaitingMajority, sample.ClockSkew = l.config.Cluster.IsAwaitingMajority(), l.config.Cluster.GetClockSkew()
+	l.clockSkewMs = sample.ClockSkew.Milliseconds()
 	sample.LatestSyncLatency, sample.HasSynced = l.health.syncs.TakeLatency()
 	if len(sample.BlockedNodeIDs) > 0 {
 		sample.BlockedAddress = l.config.Dialer.Identity().Address

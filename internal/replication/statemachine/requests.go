@@ -129,6 +129,11 @@ func computeWeight(results mutationResults) int {
 	return 1 + detailsWeight + ordinalCount/ordinalsPerWeight
 }
 
+// GetPartitionTime is State.GetPartitionTime as of the last Apply. It is thread-safe.
+func (a *Applier) GetPartitionTime(now int64) int64 {
+	return max(now, a.evictionFloor.Load()+floorMarginMilliseconds)
+}
+
 // IsEvictionDue reports whether the deduplication table has records that have expired at now, in Unix
 // milliseconds, and no write has come to evict them. A command with EvictsRequests does.
 func (a *Applier) IsEvictionDue(now int64) bool {
