@@ -8,8 +8,10 @@
 
 **Rejected.** A marker for verified exports would make every existing export and every merge unusable as a base. A marker inside the export would need write access for `verify`, and a new state in `backup list`. So a second host does not see the marker, and its drill fails on that export.
 
+**The first fix had two bugs,** which an independent test found. An export that `verify` could not read was retried for 12 hours, and never replaced. A repaired export stayed marked. A failed retry now takes a new export, and each run verifies the marked ones again (`TestExportTaskReplacesAnExportThatItCannotVerifyAndRetriesItLater`).
+
 **Also fixed,** from reading: a drill passed on a state of any age, and hid the differing keys. A full disk of the metrics stopped the follower. The services did not wait for the mount of the default root. Those have no test.
 
 **Test.** `TestOtherTasksIgnoreAnExportThatFailedItsVerification`, `TestExportTaskRepeatsAnInterruptedVerification`.
 
-**Cost.** `follow` changes its base only after the verification. The host needs `flock`.
+**Cost.** `follow` changes its base only after the verification. A damaged export is read every night until it is deleted. The host needs `flock`.

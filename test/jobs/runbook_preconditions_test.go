@@ -134,3 +134,22 @@ func TestSecondInstallationKeepsTheSettings(t *testing.T) {
 		require.Contains(t, jobtest.ReadMatchingFiles(t, settingsPath), "EDITED=1", page)
 	}
 }
+
+func TestExportTaskReplacesAnExportThatItCannotVerifyAndRetriesItLater(t *testing.T) {
+	t.Parallel()
+	source, root := jobtest.StartCluster(t, 3, 1), t.TempDir()
+	host := newRunbookHost(t, root, source, source)
+	source.PutPrefixedRecords(t, "key/", 10)
+	host.runExportTask(t, 2, "return 2")
+	first := listBackups(t, root)[0].Path
+	host.runExportTask(t, 0, `[[ $2 != '`+first+`' ]] || return 1`)
+	require.Len(t, listBackups(t, root), 2)
+	host.start(t, "telwick-backup metrics").WaitForExit(t, 0)
+	require.Contains(t, host.readMetrics(t), "telwick_backup_broken_exports 1\n")
+
+	host.start(t, "touch unverified/never-started").WaitForExit(t, 0)
+	host.runExportTask(t, 0, ":")
+	markers, err := os.ReadDir(filepath.Join(host.directory, "unverified"))
+	require.NoError(t, err)
+	require.Empty(t, markers)
+}

@@ -1,9 +1,11 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/server/quarantine"
+	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -42,4 +46,20 @@ func TestSalvageOfAnEarlierReleaseRefusesDataOfTheNewestLevel(t *testing.T) {
 			require.ErrorContains(t, err, "upgrade telwick")
 		}
 	})
+}
+
+func TestSalvageOfTheThirdReleaseRefusesDataOfLevel2(t *testing.T) {
+	t.Parallel()
+	last, current := getBuilds(t)
+	cluster := startCluster(t, last)
+	last.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "2")
+	upgradeAtOnce(t, cluster, current)
+	current.requireSuccess(t, cluster, "put", "key", "value")
+	killNodes(t, cluster.Nodes()...)
+	var violation error
+	_, err := runCommand(getRelease(t, release.Third).newCommand(t, cluster, "salvage", "--data-dir", cluster.Nodes()[0].DataDirectory, "--output", t.TempDir()))
+	if err == nil || !strings.Contains(err.Error(), "format version") {
+		violation = errors.New("release 0.3.0 has read the directory")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
