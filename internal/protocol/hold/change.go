@@ -1,9 +1,11 @@
 package hold
 
 import (
+	"math"
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 // MaxChangeCount bounds the holds of one change. Each can rewrite one chunk, during which the writes of its partition wait.
@@ -59,6 +61,26 @@ func (t *Table) add(holds []Hold, isRenewal bool) (*Table, error) {
 		}
 	}
 	return next, nil
+}
+
+// unknownGeneration differs from the generation in the source, so the next copy renews the hold.
+const unknownGeneration = math.MaxUint32
+
+// EndSuspensions returns t without a suspension of any hold that overlaps interval.
+func (t *Table) EndSuspensions(interval position.Interval) *Table {
+	suspended := slices.DeleteFunc(t.ListInherited(interval.Start), func(h Hold) bool { return !h.IsSuspended() })
+	for e := range t.iterate(t.seek(interval.Start), t.seek(interval.End)) {
+		if e.isSuspended() {
+			suspended = append(suspended, e.decode(""))
+		}
+	}
+	if len(suspended) == 0 {
+		return t
+	}
+	return t.merge(suspended, func(stored *Hold, _ Hold) *Hold {
+		stored.Generation = unknownGeneration
+		return stored
+	})
 }
 
 // Remove returns t without holds, which are sorted and distinct. One with a SourceID only removes a hold that has the same.

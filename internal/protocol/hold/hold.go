@@ -37,6 +37,7 @@ type Hold struct {
 }
 
 // IsSuspended reports whether h lets the copy that has the lock change its keys. It refuses every other writer.
+// A suspension ends with the generation of that lock.
 func (h Hold) IsSuspended() bool { return h.SourceID != 0 && h.Generation == 0 }
 
 // New returns a valid hold on key or on prefix, or a non-retryable error.
@@ -176,6 +177,8 @@ func Append(dst []byte, holds ...Hold) []byte {
 type encodedHold []byte
 
 func (e encodedHold) isPrefix() bool { return e[0]&prefixFlag != 0 }
+
+func (e encodedHold) isSuspended() bool { return e[0]&(sourceFlag|generationFlag) == sourceFlag }
 
 func (e encodedHold) getKeyEnd() int { return headerSize + int(binary.LittleEndian.Uint16(e[1:])) }
 

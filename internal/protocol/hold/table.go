@@ -180,7 +180,7 @@ func (t *Table) Covers(key []byte, isPrefix bool) bool {
 func (t *Table) IsSuspendedAt(key []byte) bool {
 	for prefix := range t.iteratePrefixes(position.HashKey(key), key) {
 		for e := range t.iterateAt(prefix) {
-			if (e.isPrefix() || len(prefix) == len(key)) && !e.decode("").IsSuspended() {
+			if (e.isPrefix() || len(prefix) == len(key)) && !e.isSuspended() {
 				return false
 			}
 		}

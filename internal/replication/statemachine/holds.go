@@ -101,6 +101,17 @@ func (s *State) applyHoldChange(request *pb.WriteRequest) (rejection *pb.Error) 
 	return nil
 }
 
+// endSuspensions precedes change, so that a suspension admits only the generation of the lock that has made it.
+// Below feature level 3 no lock has RenewsHolds, and it has no effect.
+func (s *State) endSuspensions(change *pb.LockChange) {
+	next := change.Next
+	for _, lock := range pb.CoverWithLocks(s.locks.list, next.Interval()) {
+		if (lock.RenewsHolds || next.RenewsHolds) && (lock.State != next.State || lock.Generation != next.Generation) {
+			s.holds.set(s.GetHolds().EndSuspensions(lock.Interval()), nil)
+		}
+	}
+}
+
 // involvesHolds reports whether request changes the holds, or has a key for which checkHolds reads the store.
 func (s *State) involvesHolds(request *pb.WriteRequest) bool {
 	return request.HoldChange != nil ||

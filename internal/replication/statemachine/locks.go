@@ -165,6 +165,7 @@ func (s *State) applyLockChange(request *pb.WriteRequest) (failedOrdinals []uint
 			return []uint32{0}
 		}
 	}
+	s.endSuspensions(change)
 	s.locks.set(s.locks.listWith(change.Next))
 	return nil
 }
