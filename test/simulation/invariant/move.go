@@ -54,6 +54,8 @@ func (c *moveChecker) checkStep(step testhook.ReplicaStep) error {
 			case next.GetEpoch() <= c.descriptor.GetEpoch():
 			case message.GetType() == raftpb.MsgStorageApply:
 				c.descriptor, c.index, c.time = next, entry.GetIndex(), time.Now()
+			case next.Move != nil && statemachine.GetMoveStage(next) == statemachine.GetMoveStage(c.descriptor):
+				// The leader repeats a step that had no effect, because another entry, as of read-only mode, had taken its epoch.
 			case isProposal && c.isSameMove(next) && c.mustWait(step.Status.ID):
 				addedID := c.descriptor.Move.AddedReplicaId
 				return fmt.Errorf("it continues a move while the added replica %d holds entry %d, and not the previous step at %d",

@@ -39,5 +39,11 @@ func TestMoveDemotesOnlyOnceTheAddedReplicaHoldsItsPromotion(t *testing.T) {
 		require.ErrorContains(t, demote(4, 29*time.Second, 2), "the added replica 4 holds entry 4")
 		require.NoError(t, demote(4, 30*time.Second))
 		require.NoError(t, demote(4, 0, 3))
+
+		var c moveChecker
+		repeated := proto.CloneOf(joint)
+		repeated.Epoch++
+		require.NoError(t, c.checkStep(newStep(1, raft.StateLeader, 1, 5, newChange(raftpb.MsgStorageApply, 5, joint))))
+		require.NoError(t, c.checkStep(newStep(1, raft.StateLeader, 1, 5, newChange(raftpb.MsgStorageAppend, 6, repeated))))
 	})
 }
