@@ -21,6 +21,7 @@ var faults = map[string]fault{
 	"pause":            (*injector).pauseMachine,
 	"slow step":        (*injector).slowOnePoint,
 	"clock step":       (*injector).stepClock,
+	"all clocks":       (*injector).stepAllClocks,
 
 	"old disk":                             (*injector).restoreOldDisk,
 	"old disk while the leader is cut off": (*injector).restoreOldDiskInPartition,
@@ -189,6 +190,18 @@ func (i *injector) interruptSnapshot(ctx context.Context, m *machine) bool {
 func (i *injector) stepClock(_ context.Context, m *machine) bool {
 	step := drawDuration(i.random, pick(i.random, 10*time.Second, time.Hour, 10_000*time.Hour))
 	m.clockOffset.Store(int64(step) * pick[int64](i.random, -1, 1))
+	return true
+}
+
+// stepAllClocks gives each machine a lasting offset: one that they share, and one of its own.
+func (i *injector) stepAllClocks(context.Context, *machine) bool {
+	drawOffset := func(limit time.Duration) int64 {
+		return int64(drawDuration(i.random, limit)) * pick[int64](i.random, -1, 1)
+	}
+	sharedOffset, spread := drawOffset(pick(i.random, time.Millisecond, 10*time.Second, time.Hour)), pick(i.random, time.Millisecond, 2*time.Second, time.Minute)
+	for _, m := range i.machines {
+		m.clockOffset.Store(sharedOffset + drawOffset(spread))
+	}
 	return true
 }
 

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/clusterclock"
@@ -37,11 +39,21 @@ func measureClock(ctx context.Context, router *rpc.Router, estimate *clustercloc
 	}
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	prior, _ := estimate.Get()
-	clock, hasMajority, _ := clusterclock.Measure(ctx, prior, append(upNodeIDs, downNodeIDs...), func(ctx context.Context, nodeID uint64) (time.Time, error) {
+	var inherited atomic.Pointer[clusterclock.Clock]
+	fetchTime := func(ctx context.Context, nodeID uint64) (time.Time, error) {
 		reply, err := rpc.CallNode(ctx, router, nodeID, wire.MethodGetTime, &pb.Empty{})
+		if reply.GetClusterUnixNs() != 0 {
+			inherited.Store(new(clusterclock.StartAt(time.Unix(0, reply.ClusterUnixNs))))
+		}
 		return time.Unix(0, reply.GetUnixNs()), err
-	})
+	}
+	nodeIDs := slices.Concat(upNodeIDs, downNodeIDs)
+	prior, isKnown := estimate.Get()
+	clock, hasMajority, _ := clusterclock.Measure(ctx, prior, nodeIDs, fetchTime)
+	// This node's wall clock may have broken a tie, which the time of an earlier controller should.
+	if other := inherited.Load(); !isKnown && other != nil && other.Sub(clock).Abs() > clusterclock.MaxSkew {
+		clock, hasMajority, _ = clusterclock.Measure(ctx, *other, nodeIDs, fetchTime)
+	}
 	if hasMajority {
 		estimate.Set(&clock)
 	}

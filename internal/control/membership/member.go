@@ -373,8 +373,5 @@ func (m *Member) GetWithheldRepairs() *pb.WithheldRepairs { return m.host.GetWit
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }
 
-// GetClusterTime continues the time of the last controller. Before the first, it returns the wall clock.
-func (m *Member) GetClusterTime() time.Time { return m.clock.Now() }
-
-// GetClockSkew is clusterclock.Estimate.GetSkew.
-func (m *Member) GetClockSkew() time.Duration { return m.clock.GetSkew() }
+// GetClock continues the time of the last controller.
+func (m *Member) GetClock() *clusterclock.Estimate { return m.clock }

@@ -28,7 +28,7 @@ func (c *coordinator) runAutomaticRecoveries(ctx context.Context) {
 		delay := setting.AutoRecoverAfter.Get(c.relay.Table)
 		var awaitedIDs []uint64
 		// The absent nodes of a maintenance will return. Its end is checked here, because the controller may have no quorum.
-		if delay != 0 && !c.Member.GetClusterTime().Before(setting.GetMaintenance(c.relay.Table).EndTime) {
+		if delay != 0 && !c.Member.GetClock().Now().Before(setting.GetMaintenance(c.relay.Table).EndTime) {
 			awaitedIDs = c.listAwaitedNodeIDs()
 		}
 		waitDuration := c.participant.silences.recordAwaitedNodes(awaitedIDs)

@@ -23,8 +23,10 @@ const (
 
 // NodeTime is a reading of a node's wall clock.
 type NodeTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixNs        int64                  `protobuf:"varint,1,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixNs int64                  `protobuf:"varint,1,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	// The time that the node has from its last controller, or 0.
+	ClusterUnixNs int64 `protobuf:"varint,2,opt,name=cluster_unix_ns,json=clusterUnixNs,proto3" json:"cluster_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,13 +68,21 @@ func (x *NodeTime) GetUnixNs() int64 {
 	return 0
 }
 
+func (x *NodeTime) GetClusterUnixNs() int64 {
+	if x != nil {
+		return x.ClusterUnixNs
+	}
+	return 0
+}
+
 var File_internal_protocol_pb_clock_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_clock_proto_rawDesc = "" +
 	"\n" +
-	" internal/protocol/pb/clock.proto\x12\x10telwick.internal\"#\n" +
+	" internal/protocol/pb/clock.proto\x12\x10telwick.internal\"K\n" +
 	"\bNodeTime\x12\x17\n" +
-	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNsB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\aunix_ns\x18\x01 \x01(\x03R\x06unixNs\x12&\n" +
+	"\x0fcluster_unix_ns\x18\x02 \x01(\x03R\rclusterUnixNsB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_clock_proto_rawDescOnce sync.Once

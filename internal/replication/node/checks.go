@@ -30,7 +30,7 @@ func (s *service) ProposeCheckTime(partitionID uint64, startTime time.Time) {
 // RecordFailedCheck implements consistency.Replicas.
 func (s *service) RecordFailedCheck(ctx context.Context, request *pb.PartitionRequest) (*pb.Route, error) {
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.Route, error)) {
-		check := &pb.FailedCheck{CleanTime: r.apply.applier.GetCheckTime(), Time: l.environment.Time}
+		check := &pb.FailedCheck{CleanTime: r.apply.applier.GetCheckTime(), Time: l.environment.Time - l.clockSkewMs}
 		if err := r.group.ProposeFailedCheck(check, func(err error) { done(r.group.GetRoute(), err) }); err != nil {
 			done(nil, err)
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/identity"
@@ -127,14 +128,14 @@ func (c *testCluster) IsEvicted(nodeID uint64) bool {
 	return isEvicted == true
 }
 
-func (c *testCluster) ListNodes() []*pb.NodeRecord    { return c.records }
-func (c *testCluster) GetRoute(uint64) *pb.Route      { return c.directoryRoute.Load() }
-func (c *testCluster) GetSplitSize() int64            { return c.splitSize.Load() }
-func (c *testCluster) GetMaxAtomicTagSize() int64     { return 0 }
-func (c *testCluster) IsBalancerOn() bool             { return true }
-func (c *testCluster) GetFeatureLevel() feature.Level { return feature.Level(c.featureLevel.Load()) }
-func (c *testCluster) IsAwaitingMajority() bool       { return false }
-func (c *testCluster) GetClockSkew() time.Duration    { return 0 }
+func (c *testCluster) ListNodes() []*pb.NodeRecord      { return c.records }
+func (c *testCluster) GetRoute(uint64) *pb.Route        { return c.directoryRoute.Load() }
+func (c *testCluster) GetSplitSize() int64              { return c.splitSize.Load() }
+func (c *testCluster) GetMaxAtomicTagSize() int64       { return 0 }
+func (c *testCluster) IsBalancerOn() bool               { return true }
+func (c *testCluster) GetFeatureLevel() feature.Level   { return feature.Level(c.featureLevel.Load()) }
+func (c *testCluster) IsAwaitingMajority() bool         { return false }
+func (c *testCluster) GetClock() *clusterclock.Estimate { return nil }
 
 func (c *testCluster) GetWriteLatencyTarget() time.Duration { return writepolicy.DefaultTarget }
 func (c *testCluster) GetCheckInterval() time.Duration      { return 10 * time.Minute }

@@ -27,7 +27,11 @@ const (
 func (s *service) registerCutMethods(server *wire.Server) {
 	wire.MethodRunCutStep.Handle(server, s.runCutStep)
 	wire.MethodGetTime.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeTime, error) {
-		return &pb.NodeTime{UnixNs: s.config.Hooks.Now().UnixNano()}, nil
+		reply := &pb.NodeTime{UnixNs: s.config.Hooks.Now().UnixNano()}
+		if clock, isKnown := s.config.Cluster.GetClock().Get(); isKnown {
+			reply.ClusterUnixNs = clock.Now().UnixNano()
+		}
+		return reply, nil
 	})
 	wire.MethodListPins.Handle(server, func(_ context.Context, request *pb.PinRequest) (*pb.PinList, error) {
 		return &pb.PinList{Intervals: pb.EncodeSet(s.pins.ListServed(request.CutId))}, nil

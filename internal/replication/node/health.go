@@ -127,7 +127,7 @@ func (l *loop) sampleHealth() health.Sample {
 		AreProbesUnanswered: l.config.Prober.IsUnanswered(), IsNetworkSlow: l.config.Prober.IsNetworkSlow(), StalledPeerIDs: l.health.stalledPeerIDs,
 	}
 	sample.ClockTime, sample.ClientHandshakeCount = l.environment.Time, l.server.CountClientHandshakes()
-	sample.IsAwaitingMajority, sample.ClockSkew = l.config.Cluster.IsAwaitingMajority(), l.config.Cluster.GetClockSkew()
+	sample.IsAwaitingMajority, sample.ClockSkew = l.config.Cluster.IsAwaitingMajority(), l.config.Cluster.GetClock().GetSkew()
 	l.clockSkewMs = sample.ClockSkew.Milliseconds()
 	sample.LatestSyncLatency, sample.HasSynced = l.health.syncs.TakeLatency()
 	if len(sample.BlockedNodeIDs) > 0 {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/feature"
@@ -46,8 +47,8 @@ type Cluster interface {
 	MayServe() bool
 	// IsAwaitingMajority reports whether the node reaches other nodes, but too few for a lease.
 	IsAwaitingMajority() bool
-	// GetClockSkew supplies health.Sample.ClockSkew.
-	GetClockSkew() time.Duration
+	// GetClock returns the node's estimate of the cluster's time.
+	GetClock() *clusterclock.Estimate
 	// IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
 	IsDirectoryConfirmed() bool
 	// ListUncontactedNodes returns some of the nodes whose answers would confirm the directory.

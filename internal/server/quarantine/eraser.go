@@ -73,6 +73,8 @@ type Layout struct {
 
 // itemProgress is what this process has done with an item. A new process judges it again.
 type itemProgress struct {
+	// firstListTime bounds the age of an item that a fast clock has dated.
+	firstListTime time.Time
 	// verdict is nil until the item is judged.
 	verdict *verdict
 	// checked holds the intervals whose live replicas have since been found equal.
@@ -100,7 +102,7 @@ func (e *Eraser) visitItems(ctx context.Context) {
 	previous := e.progress
 	e.progress = make(map[string]*itemProgress, len(items))
 	for _, listed := range items {
-		e.progress[listed.getStem()] = cmp.Or(previous[listed.getStem()], &itemProgress{})
+		e.progress[listed.getStem()] = cmp.Or(previous[listed.getStem()], &itemProgress{firstListTime: time.Now()})
 	}
 	e.publishLostWrites()
 	for _, listed := range items {
@@ -134,7 +136,7 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 	if err := e.updateVerdict(ctx, listed, progress); err != nil {
 		return err
 	}
-	if !e.isErasable(progress.verdict) || !e.isDue(listed.getTime()) {
+	if !e.isErasable(progress.verdict) || (!e.isDue(listed.getTime()) && !e.isDue(e.Now().Add(-time.Since(progress.firstListTime)))) {
 		return nil
 	}
 	if err := e.checkLiveReplicas(ctx, progress); err != nil {
@@ -162,7 +164,7 @@ func (e *Eraser) updateVerdict(ctx context.Context, listed item, progress *itemP
 	if err != nil {
 		return err
 	}
-	*progress = itemProgress{verdict: v, verificationTime: time.Now()}
+	*progress = itemProgress{firstListTime: progress.firstListTime, verdict: v, verificationTime: time.Now()}
 	if v.hasLostWrites() {
 		e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount, "is_unproven", v.isUnproven)
 	}
