@@ -61,13 +61,35 @@ func TestWritingJobsOfBothReleasesRunOrAreRefusedAtEachStepOfAnUpgrade(t *testin
 	checkJobs(current, "")
 }
 
-func TestSegmentOfTheReleaseIsTakenOverUnderAJobID(t *testing.T) {
+func TestWritingJobsAreRefusedBelowLevel2(t *testing.T) {
 	t.Parallel()
-	released, current := getRelease(t, release.Third), getCurrentBuild(t)
+	third, current := getRelease(t, release.Third), getCurrentBuild(t)
+	source, destination, export := startCluster(t, current), startCluster(t, third), t.TempDir()
+	current.requireSuccess(t, source, "put", "key", "value")
+	current.requireSuccess(t, source, "export", "--output", export)
+	third.requireSuccess(t, destination, "put", "key", "changed")
+	third.requireSuccess(t, destination, "put", "extra", "value")
+	before, endpoints := third.requireSuccess(t, destination, "scan").stdout, strings.Join(destination.Endpoints(), ",")
+	for _, job := range [][]string{{"import", export, "--delete", "--endpoints", endpoints}, {"copy", "--to", endpoints, "--delete", "--overwrite"}} {
+		_, err := runCommand(current.newCommand(t, source, addCheckpointFlag(t, job...)...))
+		require.ErrorContains(t, err, "needs feature level 2")
+		require.Equal(t, before, third.requireSuccess(t, destination, "scan").stdout)
+	}
+	third.requireSuccess(t, destination, "put", "key", "not locked")
+}
+
+func TestSegmentOfTheReleaseIsTakenOverUnderAJobID(t *testing.T) {
+	forEachServedRelease(t, checkSegmentIsTakenOver)
+}
+
+func checkSegmentIsTakenOver(t *testing.T, released, current build) {
 	source, _ := startLoadedCluster(t, released)
 	destination, export := startCluster(t, released), t.TempDir()
 	released.requireSuccess(t, source, "export", "--output", export)
 	arguments := addCheckpointFlag(t, "import", export, "--segment", "0/2")
+	if released.name != release.Third.Version {
+		arguments = append(arguments, "--job-id", "restore")
+	}
 	first := released.newCommand(t, destination, append(arguments, "--max-rate", "20")...)
 	require.NoError(t, first.Start())
 	testcluster.WaitUntil(t, "a record is written", func() bool {
