@@ -20,7 +20,7 @@ func (c *Client) requireLevel2(ctx context.Context, operation string, class erro
 		if state.lastErr != nil || c.GetFeatureLevel() >= feature.Level2 {
 			continue
 		}
-		lookupErr := c.lookUpLevel2OnEachNode(ctx)
+		lookupErr := c.lookUpLevelOnEachNode(ctx, feature.Level2)
 		switch err := c.GetFeatureLevel().Require(feature.Level2, operation); {
 		case err == nil:
 		case lookupErr == nil:
@@ -32,15 +32,23 @@ func (c *Client) requireLevel2(ctx context.Context, operation string, class erro
 	return nil
 }
 
-// lookUpLevel2OnEachNode applies the directory of each node until one has feature.Level2, and returns the first error.
-func (c *Client) lookUpLevel2OnEachNode(ctx context.Context) error {
+// HasReachedLevel reports whether the client, or any node that answers, knows that the cluster has level.
+func (c *Client) HasReachedLevel(ctx context.Context, level feature.Level) bool {
+	if c.GetFeatureLevel() < level {
+		_ = c.lookUpLevelOnEachNode(ctx, level) // One node's answer suffices.
+	}
+	return c.GetFeatureLevel() >= level
+}
+
+// lookUpLevelOnEachNode applies the directory of each node until one has level, and returns the first error.
+func (c *Client) lookUpLevelOnEachNode(ctx context.Context, level feature.Level) error {
 	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, c.getAttemptTimeout()))
 	defer cancel()
 	_, errs := rpc.CallEach(c.table.ListNodes(), func(node *pb.NodeRecord) (lookup rpc.Lookup, err error) {
 		if !node.IsRemoved() {
 			lookup, err = c.discovery.RefreshDirectory(ctx, c.calls, []wire.Target{c.getTarget(node)}, nil)
 		}
-		if c.GetFeatureLevel() >= feature.Level2 {
+		if c.GetFeatureLevel() >= level {
 			cancel()
 		}
 		return lookup, err

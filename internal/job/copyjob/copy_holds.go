@@ -10,9 +10,13 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/hold"
 	"github.com/telwick/telwick/position"
 )
+
+// errLevelRaised asks for a new generation of the lock, which can then suspend holds.
+var errLevelRaised = errors.New("the destination has reached feature level 3")
 
 // holdCopier carries the legal holds of one segment, under one generation of the lock. It removes only holds that a copy from the
 // same source has carried. A hold must not freeze an outdated value, so the steps are compare, then the records, then addMissing.
@@ -79,6 +83,9 @@ func (h *holdCopier) explainRefusal(ctx context.Context, refusal *writejob.HeldE
 	h.sourceDigest = 0 // The source may return to the holds of that digest.
 	if hasReleased, err := h.applyDifferences(ctx, differences); err != nil || hasReleased {
 		return err
+	}
+	if !h.renewsHolds && h.destination.Client.HasReachedLevel(ctx, feature.Level3) {
+		return errLevelRaised
 	}
 	return refusal
 }

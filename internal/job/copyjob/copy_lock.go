@@ -56,7 +56,6 @@ type destinationLock struct {
 func (c *copier) newDestinationLock(state *lockState, options CopyOptions) *destinationLock {
 	held := &pb.WriteLock{
 		State: pb.LockState_LOCK_STATE_HELD, JobName: cmp.Or(options.JobName, options.JobID, "copy"), SourceClusterId: c.scan.Checkpoint.ClusterID,
-		RenewsHolds: c.renewsHolds,
 	}
 	return &destinationLock{source: c.source, cluster: c.destination, record: c.record, state: state, options: options, destinationID: c.destinationID, held: held}
 }

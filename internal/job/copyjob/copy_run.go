@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 )
@@ -81,11 +82,13 @@ func (r *copyRun) run(ctx context.Context) error {
 // canRepair reports whether the process may go on after err under a new generation. Unlike an import, a copy
 // may take over a record that has forgotten it, because the lock shows any successor.
 func (r *copyRun) canRepair(err error) bool {
-	return r.destinationMonitor.IsRecovery(err) || errors.Is(err, writejob.ErrForgotten) || writejob.NeedsNewAuthority(err)
+	return r.destinationMonitor.IsRecovery(err) || errors.Is(err, writejob.ErrForgotten) || writejob.NeedsNewAuthority(err) || errors.Is(err, errLevelRaised)
 }
 
 // lockDestination returns with the lock held, and with a checkpoint that repeats what the destination has lost.
 func (r *copyRun) lockDestination(ctx context.Context) error {
+	r.renewsHolds = r.destination.GetFeatureLevel() >= feature.Level3
+	r.lock.held.RenewsHolds = r.renewsHolds
 	err := r.tryLock(ctx, true)
 	for attemptCount := 1; errors.Is(err, kvclient.ErrConditionFailed); attemptCount++ {
 		if attemptCount == maxLockAttempts {

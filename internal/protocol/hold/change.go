@@ -38,6 +38,12 @@ func NeedsAdmin(request *pb.WriteRequest) bool {
 	return request.HoldChange.IsRemoval || slices.ContainsFunc(holds, Hold.IsSuspended)
 }
 
+// IsChangeOfCarriedHolds reports whether request, which has a HoldChange, is under a lock and names only carried holds.
+func IsChangeOfCarriedHolds(request *pb.WriteRequest) bool {
+	holds, _ := Decode(request.HoldChange.Holds) // A malformed change has no effect.
+	return request.LockGeneration != 0 && !slices.ContainsFunc(holds, func(h Hold) bool { return h.SourceID == 0 })
+}
+
 // Add returns t with holds, which are sorted and distinct. A hold that t has keeps its Generation, and its SourceID unless the added one has none.
 // It returns a non-retryable error if a key or a prefix would exceed MaxCaseCount.
 func (t *Table) Add(holds []Hold) (*Table, error) { return t.add(holds, false) }

@@ -34,8 +34,10 @@ func newService(shared *shared) *service {
 }
 
 func (s *service) register(server *wire.Server) {
-	wire.MethodWrite.HandleAsync(server, s.writeWithoutAdminRole)
-	wire.MethodWriteLevel2.HandleAsync(server, s.writeWithoutAdminRole)
+	const adminOperation = "the release of a legal hold or a lock"
+	needsAdmin := func(request *pb.WriteRequest) bool { return needsAdminRole(request, s.config.Cluster) }
+	wire.MethodWrite.RequireAdminIf(adminOperation, needsAdmin).HandleAsync(server, s.write)
+	wire.MethodWriteLevel2.RequireAdminIf(adminOperation, needsAdmin).HandleAsync(server, s.write)
 	wire.MethodUnlock.HandleAsync(server, s.write)
 	wire.MethodRemoveHolds.HandleAsync(server, s.write)
 	wire.MethodListHolds.Handle(server, s.listHolds)
