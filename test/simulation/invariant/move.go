@@ -54,7 +54,7 @@ func (c *moveChecker) checkStep(step testhook.ReplicaStep) error {
 			case next.GetEpoch() <= c.descriptor.GetEpoch():
 			case message.GetType() == raftpb.MsgStorageApply:
 				c.descriptor, c.index, c.time = next, entry.GetIndex(), time.Now()
-			case next.Move != nil && statemachine.GetMoveStage(next) == statemachine.GetMoveStage(c.descriptor):
+			case next.Move != nil && c.descriptor != nil && statemachine.GetMoveStage(next) == statemachine.GetMoveStage(c.descriptor):
 				// The leader repeats a step that had no effect, because another entry, as of read-only mode, had taken its epoch.
 			case isProposal && c.isSameMove(next) && c.mustWait(step.Status.ID):
 				addedID := c.descriptor.Move.AddedReplicaId
