@@ -181,18 +181,19 @@ func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 
 func (r *restorer) prepareBudget(ctx context.Context) (*writejob.DeletionBudget, error) {
 	saved := r.checkpoint.Import.Deletions
-	if !r.mustCountDeletions() {
-		return r.guard.ResumeBudget(*saved)
-	} else if saved == nil {
+	if saved == nil {
 		return r.guard.PlanBudget(ctx, nil, false)
 	}
-	// Whatever has lost the reservation may have brought the deleted keys back, which would then count twice.
+	// A loss of writes may have brought the deleted keys back, which would then count twice.
 	err := continuity.CheckOnce(ctx, r.cluster, continuity.Options{
 		Interval: r.checkpoint.Scan.Interval, Saved: continuity.GetSavedWatermarks(r.checkpoint.Watermarks),
 	})
 	_, hasLostWrites := errors.AsType[*continuity.RollbackError](err)
 	if err != nil && !hasLostWrites {
 		return nil, err
+	}
+	if hasLostWrites = hasLostWrites || r.checkpoint.HasSeenRestore; !hasLostWrites && !r.mustCountDeletions() {
+		return r.guard.ResumeBudget(*saved)
 	}
 	return r.guard.PlanBudget(ctx, saved, hasLostWrites)
 }

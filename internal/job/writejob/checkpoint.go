@@ -27,6 +27,9 @@ import (
 // checkpointFormatVersion 2 added the watermarks and the state of a copy, 3 the heads and the lock, and 4 the job's identity.
 const checkpointFormatVersion = 4
 
+// maxSaveAttempts bounds the superseded processes that one save outlasts.
+const maxSaveAttempts = 5
+
 // DestinationRollbackAdvice ends the error of a job whose destination has lost writes.
 const DestinationRollbackAdvice = "Run the same command to check the destination and to write the lost records again."
 
@@ -174,21 +177,33 @@ func (f *CheckpointFile) Save(ctx context.Context, content Content, record *Reco
 	if err != nil {
 		return err
 	}
-	temporaryPath, err := f.writeTemporaryFile(encoded)
-	defer os.Remove(temporaryPath)
-	if err != nil {
-		return f.describeWriteError(err)
-	}
-	if !f.isUnchanged() {
-		if err := record.Confirm(ctx); err != nil {
+	for attemptCount := 1; ; attemptCount++ {
+		if mayRetry, err := f.replaceContent(ctx, encoded, record); !mayRetry || attemptCount == maxSaveAttempts {
 			return err
 		}
 	}
-	if err := os.Rename(temporaryPath, f.Path); err != nil {
-		return cmp.Or(record.Confirm(ctx), f.describeWriteError(err))
+}
+
+// replaceContent reports mayRetry if the late Prepare of a superseded process has removed its temporary file.
+func (f *CheckpointFile) replaceContent(ctx context.Context, encoded []byte, record *Record) (mayRetry bool, err error) {
+	temporaryPath, err := f.writeTemporaryFile(encoded)
+	defer os.Remove(temporaryPath)
+	if err != nil {
+		return false, f.describeWriteError(err)
+	}
+	if !f.isUnchanged() {
+		if err := record.Confirm(ctx); err != nil {
+			return false, err
+		}
+	}
+	if renameErr := os.Rename(temporaryPath, f.Path); renameErr != nil {
+		if err := record.Confirm(ctx); err != nil {
+			return false, err
+		}
+		return errors.Is(renameErr, fs.ErrNotExist), f.describeWriteError(renameErr)
 	}
 	f.savedContent = encoded
-	return durable.SyncDirectory(vfs.Default, filepath.Dir(f.Path))
+	return false, durable.SyncDirectory(vfs.Default, filepath.Dir(f.Path))
 }
 
 func (f *CheckpointFile) writeTemporaryFile(content []byte) (path string, err error) {
