@@ -25,12 +25,25 @@ func (c *Client) FetchLocks(ctx context.Context, interval position.Interval) (lo
 // interval. It is not atomic. If a lock has changed meanwhile, it leaves that one, replaces the others,
 // and returns ErrConditionFailed.
 func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNext func(*pb.WriteLock) *pb.WriteLock) error {
+	return c.changeLocks(ctx, locks, getNext, false)
+}
+
+// SetLockGeneration is ReplaceLocks for only the generation: it keeps what a holder has stored since FetchLocks. It needs feature level 3.
+func (c *Client) SetLockGeneration(ctx context.Context, locks []*pb.WriteLock, generation uint64) error {
+	return c.changeLocks(ctx, locks, func(lock *pb.WriteLock) *pb.WriteLock {
+		return &pb.WriteLock{State: lock.State, JobName: lock.JobName, Generation: generation}
+	}, true)
+}
+
+func (c *Client) changeLocks(ctx context.Context, locks []*pb.WriteLock, getNext func(*pb.WriteLock) *pb.WriteLock, changesOnlyGeneration bool) error {
 	requests, ctx := Writer{Client: c}.newWriteGroup(ctx, c.GetFanOut())
 	var hasConflict atomic.Bool
 	for _, lock := range locks {
 		next := getNext(lock)
 		newRequest := func(part position.Interval) *pb.WriteRequest {
-			return &pb.WriteRequest{LockChange: &pb.LockChange{ExpectedState: lock.State, ExpectedGeneration: lock.Generation, Next: next.WithInterval(part)}}
+			return &pb.WriteRequest{LockChange: &pb.LockChange{
+				ExpectedState: lock.State, ExpectedGeneration: lock.Generation, Next: next.WithInterval(part), ChangesOnlyGeneration: changesOnlyGeneration,
+			}}
 		}
 		requests.start(func() {
 			requests.writeInterval(ctx, lock.Interval(), newRequest, func(response *pb.WriteResponse) {

@@ -16,4 +16,4 @@
 | 500,000, none | 224,574; 221,386; 225,903 | 184,364; 300,455; 184,556 |
 | 500,000, 80 ms | 66,808; 64,474; 57,599 | 59,474; 65,088; 53,111 |
 
-A takeover reads the lock and then replaces it. If it is suspended between the two, while its predecessor copies a write and the source then loses that, it misses the loss.
+A suspended takeover could still [miss such a loss](takeover-replaces-a-newer-history.md).

@@ -242,13 +242,17 @@ func (l *destinationLock) chooseGeneration(locks []*pb.WriteLock) {
 	l.held.CopyId, l.held.Generation = l.state.CopyID, l.state.Generation
 }
 
+// divideAtFirstLock orders a change of locks, so that the first one decides between two copies that start together.
+func divideAtFirstLock(locks []*pb.WriteLock) [2][]*pb.WriteLock {
+	return [2][]*pb.WriteLock{locks[:1], locks[1:]}
+}
+
 // acquire replaces the result of inspect with the chosen generation. It returns ErrConditionFailed if a lock has changed since.
 func (l *destinationLock) acquire(ctx context.Context, locks []*pb.WriteLock, seen *watermark.Set) error {
 	l.replaced = append(l.replaced, slices.DeleteFunc(slices.Clone(locks), func(lock *pb.WriteLock) bool { return l.isOwn(lock) && lock.IsHeld() }))
 	assumedEmpty := position.NewSet(l.state.AssumedEmpty...)
 	markChecked := func(held *pb.WriteLock) { held.MayHaveRecords = !assumedEmpty.Overlaps(held.Interval()) }
-	// The first lock decides between two copies that start together.
-	for _, part := range [][]*pb.WriteLock{locks[:1], locks[1:]} {
+	for _, part := range divideAtFirstLock(locks) {
 		if err := l.replaceLocks(ctx, part, seen, markChecked); err != nil {
 			return fmt.Errorf("lock the destination: %w", err)
 		}

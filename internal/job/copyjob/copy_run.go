@@ -169,9 +169,6 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.planDeletions(ctx, isUnguarded); err != nil {
 		return err
 	}
-	if err := r.recheckSourceHistory(ctx, locks); err != nil {
-		return err
-	}
 	if err := r.checkpoint.file.CheckWritable(); err != nil {
 		return err
 	}
@@ -179,6 +176,9 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 		r.lock.chooseGeneration(locks)
 	}
 	if err := r.takeOver(ctx); err != nil {
+		return err
+	}
+	if err := r.inheritSourceHistory(ctx, locks); err != nil {
 		return err
 	}
 	return r.lock.acquire(ctx, locks, r.sourceMonitor.Summarize())

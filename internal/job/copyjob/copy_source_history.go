@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -180,20 +181,29 @@ func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.Write
 	return err
 }
 
-// recheckSourceHistory follows the count of deletions, during which a predecessor that holds one of inspected may have copied more.
+// inheritSourceHistory stops a predecessor that holds one of inspected, and checks what that has copied since.
 // The monitor then has those writes too, so that the acquisition drops none from the lock.
-func (r *copyRun) recheckSourceHistory(ctx context.Context, inspected []*pb.WriteLock) error {
-	if !r.options.Delete || !slices.ContainsFunc(inspected, r.lock.isOwn) {
+func (r *copyRun) inheritSourceHistory(ctx context.Context, inspected []*pb.WriteLock) error {
+	held := slices.DeleteFunc(slices.Clone(inspected), func(lock *pb.WriteLock) bool { return !r.lock.isOwn(lock) || !lock.IsHeld() })
+	if len(held) == 0 {
 		return nil
+	}
+	if r.destination.GetFeatureLevel() >= feature.Level3 {
+		for _, part := range divideAtFirstLock(held) {
+			if err := r.destination.SetLockGeneration(ctx, part, r.lock.held.Generation); err != nil {
+				return fmt.Errorf("lock the destination: %w", err)
+			}
+		}
 	}
 	locks, _, err := r.destination.FetchLocks(ctx, r.options.Segment.Interval())
 	if err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
-	if err := job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, locks, r.lock.checkSourceHistory); err != nil {
-		return err
+	// The monitor comes first: a write that the source still has afterwards is one that the monitor has seen.
+	if err := r.sourceMonitor.Check(ctx); err != nil {
+		return fmt.Errorf("source: %w", err)
 	}
-	return r.sourceMonitor.Check(ctx)
+	return job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, locks, r.lock.checkSourceHistory)
 }
 
 // decodeSourceHistory returns an empty set if lock has no history.

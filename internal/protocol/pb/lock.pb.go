@@ -345,8 +345,10 @@ type LockChange struct {
 	ExpectedState      LockState              `protobuf:"varint,1,opt,name=expected_state,json=expectedState,proto3,enum=telwick.internal.LockState" json:"expected_state,omitempty"`
 	ExpectedGeneration uint64                 `protobuf:"varint,2,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	Next               *WriteLock             `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From feature level 3: each lock in the interval takes only the generation of next, and keeps its other fields.
+	ChangesOnlyGeneration bool `protobuf:"varint,4,opt,name=changes_only_generation,json=changesOnlyGeneration,proto3" json:"changes_only_generation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LockChange) Reset() {
@@ -400,6 +402,13 @@ func (x *LockChange) GetNext() *WriteLock {
 	return nil
 }
 
+func (x *LockChange) GetChangesOnlyGeneration() bool {
+	if x != nil {
+		return x.ChangesOnlyGeneration
+	}
+	return false
+}
+
 var File_internal_protocol_pb_lock_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_lock_proto_rawDesc = "" +
@@ -429,12 +438,13 @@ const file_internal_protocol_pb_lock_proto_rawDesc = "" +
 	"\fwrite_digest\x18\x04 \x01(\x06R\vwriteDigest\"?\n" +
 	"\n" +
 	"WriteLocks\x121\n" +
-	"\x05locks\x18\x01 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\"\xb2\x01\n" +
+	"\x05locks\x18\x01 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\"\xea\x01\n" +
 	"\n" +
 	"LockChange\x12B\n" +
 	"\x0eexpected_state\x18\x01 \x01(\x0e2\x1b.telwick.internal.LockStateR\rexpectedState\x12/\n" +
 	"\x13expected_generation\x18\x02 \x01(\x04R\x12expectedGeneration\x12/\n" +
-	"\x04next\x18\x03 \x01(\v2\x1b.telwick.internal.WriteLockR\x04next*\x81\x01\n" +
+	"\x04next\x18\x03 \x01(\v2\x1b.telwick.internal.WriteLockR\x04next\x126\n" +
+	"\x17changes_only_generation\x18\x04 \x01(\bR\x15changesOnlyGeneration*\x81\x01\n" +
 	"\tLockState\x12\x13\n" +
 	"\x0fLOCK_STATE_NONE\x10\x00\x12\x13\n" +
 	"\x0fLOCK_STATE_HELD\x10\x01\x12\x17\n" +

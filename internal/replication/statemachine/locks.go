@@ -159,14 +159,23 @@ func (t *lockTable) listWith(next *pb.WriteLock) []*pb.WriteLock {
 func (s *State) applyLockChange(request *pb.WriteRequest) (failedOrdinals []uint32) {
 	change := request.LockChange
 	s.applied.NextVersion++
-	for _, lock := range pb.CoverWithLocks(s.locks.list, change.Next.Interval()) {
+	replaced := pb.CoverWithLocks(s.locks.list, change.Next.Interval())
+	for _, lock := range replaced {
 		isExpected := lock.State == change.ExpectedState && lock.Generation == change.ExpectedGeneration
 		if !isExpected && (lock.State != change.Next.State || lock.Generation != change.Next.Generation) {
 			return []uint32{0}
 		}
 	}
 	s.endSuspensions(change)
-	s.locks.set(s.locks.listWith(change.Next))
+	if !change.ChangesOnlyGeneration {
+		s.locks.set(s.locks.listWith(change.Next))
+		return nil
+	}
+	for _, lock := range replaced {
+		next := proto.CloneOf(lock)
+		next.Generation = change.Next.Generation
+		s.locks.set(s.locks.listWith(next))
+	}
 	return nil
 }
 
