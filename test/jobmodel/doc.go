@@ -1,0 +1,2 @@
+// Package jobmodel checks the guards and the exit codes of jobs under seeded faults, on virtual time.
+package jobmodel
