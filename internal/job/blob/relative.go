@@ -1,7 +1,9 @@
 package blob
 
 import (
+	"cmp"
 	"net/url"
+	"os"
 	"path"
 	"path/filepath"
 	"strings"
@@ -17,10 +19,19 @@ func FindRelative(origin, target string) (string, error) {
 		return "", originErr
 	case err != nil:
 		return "", err
-	case originURL.Host == targetURL.Host && originURL.RawQuery == targetURL.RawQuery:
+	case originURL.Host == targetURL.Host && getEndpoint(originURL) == getEndpoint(targetURL):
 		return filepath.Rel(originURL.Path, targetURL.Path)
 	}
 	return formatLocation(targetURL), nil
+}
+
+// getEndpoint returns the server of a bucket, or "" if neither location nor the environment names one. No other parameter selects another bucket.
+func getEndpoint(location *url.URL) string {
+	endpoint := location.Query().Get("endpoint")
+	if endpoint == "" && !strings.EqualFold(os.Getenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"), "true") {
+		endpoint = cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	}
+	return strings.TrimSuffix(endpoint, "/")
 }
 
 // Resolve is the inverse of FindRelative.
