@@ -105,9 +105,19 @@ func (s listedStore) ListPrefix(_ context.Context, prefix string) (map[string]in
 	return selected, nil
 }
 
-// confirmListing fails for an empty listing unless the root documents are absent too. A server that is shutting down can list no key.
+// hasMoreThanLastRounds reports whether listing has a file other than the empty lastRoundName files, which the prune of release 0.4.0 leaves.
+func hasMoreThanLastRounds(listing map[string]int64) bool {
+	for name := range listing {
+		if !lastRoundName.MatchString(name) {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmListing fails for a listing that is empty or that of a remnant, unless the root documents are absent too. A server that is shutting down can list no key.
 func confirmListing(ctx context.Context, store blob.Store, listing map[string]int64) (_ map[string]int64, err error) {
-	if len(listing) > 0 {
+	if hasMoreThanLastRounds(listing) {
 		return listing, nil
 	}
 	for _, name := range []string{ManifestName, ContinuousName} {
@@ -117,10 +127,10 @@ func confirmListing(ctx context.Context, store blob.Store, listing map[string]in
 		} else if openErr == nil {
 			file.Close()
 		}
-		if listing, err = store.List(ctx); len(listing) > 0 || err != nil { // The file may be new.
+		if listing, err = store.List(ctx); hasMoreThanLastRounds(listing) || err != nil { // The file may be new.
 			return listing, err
 		}
-		return nil, fmt.Errorf("the listing of %s is empty, but %w", store, cmp.Or(openErr, fmt.Errorf("it has %s", name)))
+		return nil, fmt.Errorf("the listing of %s shows no export, but %w", store, cmp.Or(openErr, fmt.Errorf("it has %s", name)))
 	}
 	return listing, nil
 }
@@ -161,7 +171,7 @@ func summarizeListing(ctx context.Context, store blob.Store, listing map[string]
 		s.Problem = s.readFinished(ctx, store, listing)
 	case slices.ContainsFunc(names, isHeaderName):
 		s.Problem = s.readUnfinished(ctx, store, listing, isLastAttempt)
-	case s.IsMarked:
+	case s.IsMarked || !hasMoreThanLastRounds(listing):
 		s.IsRemnant, s.Problem = true, errors.New("a prune has deleted a part of it")
 		return s
 	default:
