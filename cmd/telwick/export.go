@@ -137,7 +137,11 @@ func formatExportResult(result exportjob.ExportResult, part segment.Segment) str
 func formatExportCounts(manifest *archive.Manifest, scope string) string {
 	count, isKnown := manifest.GetFinalRecordCount()
 	if !isKnown {
-		return fmt.Sprintf("%d records before an update to a later cut; counting the result needs the --identity of the export", manifest.RecordCount)
+		text := fmt.Sprintf("%d records before an update to a later cut; the count after it is unknown, and `verify` prints that of the state", manifest.RecordCount)
+		if manifest.IsIncremental() && manifest.DeletedKeyCount != nil {
+			text += fmt.Sprintf("; at most %d keys of the base are gone", *manifest.DeletedKeyCount)
+		}
+		return text
 	}
 	if len(manifest.UpdateFiles) > 0 {
 		scope += ", after an update to a later cut"

@@ -14,8 +14,12 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// maxCountWorkers bounds the cursors of CountUpdatedRecords, and so its memory and temporary files.
-const maxCountWorkers = 16
+const (
+	// maxCountWorkers bounds the cursors of CountUpdatedRecords, and so its memory and temporary files.
+	maxCountWorkers = 16
+	// Besides the updates, CountUpdatedRecords reads at most minCountBudget bytes plus countBudgetFactor times their size.
+	minCountBudget, countBudgetFactor = 16 << 20, 4
+)
 
 // GetFinalRecordCount returns the number of records that the state has and its base lacks.
 func (m *Manifest) GetFinalRecordCount() (count int64, isKnown bool) {
@@ -28,17 +32,25 @@ func (m *Manifest) GetFinalRecordCount() (count int64, isKnown bool) {
 	return *m.UpdatedRecordCount, true
 }
 
-// CountUpdatedRecords sets UpdatedRecordCount and DeletedKeyCount from the keys of all files, if m has updates and the writer
-// can decrypt those. A node does not know whether a changed key is new. base is nil for a full export.
+// CountUpdatedRecords sets UpdatedRecordCount and DeletedKeyCount from the keys of all files, if m has updates, those files are
+// within the budget, and the writer can decrypt them. A node does not know whether a changed key is new. base is nil for a full export.
 func (m *Manifest) CountUpdatedRecords(ctx context.Context, store blob.Store, base *Export) error {
 	if len(m.UpdateFiles) == 0 {
 		return nil
 	}
 	state := (&Export{Manifest: *m, Store: store, base: base, Protection: encryption.Protection{LacksIdentity: true}}).WithoutValues()
+	var files []File
+	for _, link := range state.base.ListChain() {
+		files = append(files, link.listOwnFiles()...)
+	}
+	// The state and the base each have a cursor over the base.
+	if 2*sumSizes(files)+sumSizes(m.Files) > minCountBudget+countBudgetFactor*sumSizes(m.ListUpdateFiles()) {
+		return nil
+	}
 	var recordCount, deletedKeyCount atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxCountWorkers))
-	for _, interval := range divideForCount(state) {
+	for _, interval := range divideBetweenFiles(append(files, m.listOwnFiles()...)) {
 		workers.Go(func() error {
 			changedCount, deletedCount, err := state.countChanges(ctx, interval)
 			recordCount.Add(changedCount)
@@ -57,12 +69,22 @@ func (m *Manifest) CountUpdatedRecords(ctx context.Context, store blob.Store, ba
 	return nil
 }
 
-// divideForCount returns few intervals, because a file that spans several is read for each.
-func divideForCount(state *Export) (intervals []position.Interval) {
-	step := (len(state.Files) + maxCountWorkers - 1) / maxCountWorkers
-	for first := 0; first < len(state.Files); first += step {
-		last := min(first+step, len(state.Files)) - 1
-		intervals = append(intervals, position.Interval{Start: state.Files[first].Interval.Start, End: state.Files[last].Interval.End})
+func sumSizes(files []File) (totalSize int64) {
+	for _, file := range files {
+		totalSize += file.Size
+	}
+	return totalSize
+}
+
+// divideBetweenFiles returns the smallest intervals that split none of files, because a file is read for each interval that it overlaps. It sorts files.
+func divideBetweenFiles(files []File) (intervals []position.Interval) {
+	sortFiles(files)
+	for _, file := range files {
+		if last := len(intervals) - 1; last >= 0 && intervals[last].Overlaps(file.Interval) {
+			intervals[last].End = position.Max(intervals[last].End, file.Interval.End)
+		} else {
+			intervals = append(intervals, file.Interval)
+		}
 	}
 	return intervals
 }
