@@ -39,15 +39,19 @@ func openLatestState(ctx context.Context, store blob.Store) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	logEnds, err := backup.readLogEnds(ctx)
+	return backup.openLatestState(ctx)
+}
+
+func (c *Continuous) openLatestState(ctx context.Context) (*Export, error) {
+	logEnds, err := c.readLogEnds(ctx)
 	lastRounds := logEnds
 	if err == nil && ctx.Value(requestedTimeKey{}) == nil {
-		lastRounds, err = backup.selectRounds(ctx, logEnds)
+		lastRounds, err = c.selectRounds(ctx, logEnds)
 	}
 	if err != nil {
 		return nil, err
 	}
-	export := &Export{Manifest: Manifest{Header: backup.Header}, Protection: backup.Protection, Store: store, state: &continuousState{Continuous: backup, logEnds: logEnds}}
+	export := &Export{Manifest: Manifest{Header: c.Header}, Protection: c.Protection, Store: c.Store, state: &continuousState{Continuous: c, logEnds: logEnds}}
 	return export.withRounds(logEnds, lastRounds, time.Time{}), nil
 }
 

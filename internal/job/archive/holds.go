@@ -126,7 +126,7 @@ func (e *Export) ListHolds(ctx context.Context, interval position.Interval) iter
 	}
 }
 
-// CheckHoldFile decodes all of file, which is one of ListHoldFiles.
+// CheckHoldFile decodes all of file, which is one of ListHoldFilesWithEarlier.
 func (e *Export) CheckHoldFile(ctx context.Context, file File) error {
 	return e.readHoldFile(ctx, file, func(hold.Hold) bool { return true })
 }

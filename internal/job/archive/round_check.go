@@ -15,18 +15,27 @@ func (c *Continuous) CheckRounds(ctx context.Context) error {
 	return err
 }
 
-// CheckEarlierHoldFiles returns ErrCorrupt if e is a state of a continuous backup, and an earlier state lacks its hold file.
-func (e *Export) CheckEarlierHoldFiles(ctx context.Context) error {
+// ListHoldFilesWithEarlier returns ListHoldFiles. If e is a state of a continuous backup, it adds the hold files of the earlier states.
+func (e *Export) ListHoldFilesWithEarlier(ctx context.Context) ([]File, error) {
 	if !e.IsContinuous() {
-		return nil
+		return e.ListHoldFiles(), nil
 	}
-	_, err := mapLogs(ctx, e.state.Continuous, func(ctx context.Context, log *roundLog) (_ struct{}, err error) {
-		if last := e.state.lastRounds[log.segment.Index]; last.HasEarlierHoldFiles {
-			err = log.checkHoldFiles(ctx, last)
+	filesBySegment, err := mapLogs(ctx, e.state.Continuous, func(ctx context.Context, log *roundLog) (files []File, _ error) {
+		last := e.state.lastRounds[log.segment.Index]
+		for group := 0; last.Run != "" && group <= last.Sequence/groupSize; group++ {
+			rounds, err := log.readGroup(ctx, group, last.Sequence, last)
+			if err != nil {
+				return nil, err
+			}
+			for _, r := range rounds {
+				if r.HoldFile != nil && (len(files) == 0 || files[len(files)-1].Name != r.HoldFile.Name) {
+					files = append(files, *r.HoldFile)
+				}
+			}
 		}
-		return struct{}{}, err
+		return files, nil
 	})
-	return err
+	return slices.Concat(filesBySegment...), err
 }
 
 func (l *roundLog) checkListing(ctx context.Context) error {

@@ -49,6 +49,9 @@ func openDamagedLink(ctx context.Context, location string, timeout time.Duration
 	if err != nil {
 		return nil, err
 	}
+	if rounds, err := openRoundsWithoutHeader(ctx, store); rounds != nil || err != nil {
+		return rounds, err
+	}
 	if _, err := openLatestState(ctx, store); errors.Is(err, ErrCorrupt) {
 		return nil, err
 	}

@@ -34,13 +34,12 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 			problems = append(problems, fmt.Errorf("the manifest does not list the data file %s", name))
 		}
 	}
-	if err := export.CheckEarlierHoldFiles(ctx); errors.Is(err, archive.ErrCorrupt) {
-		problems = append(problems, err)
-	} else if err != nil {
-		return 0, nil, err
-	}
 	export = export.Focus(position.All())
-	if err := export.CheckChanges(ctx, position.All()); errors.Is(err, archive.ErrCorrupt) {
+	holdFiles, err := export.ListHoldFilesWithEarlier(ctx)
+	if err == nil {
+		err = export.CheckChanges(ctx, position.All())
+	}
+	if errors.Is(err, archive.ErrCorrupt) {
 		return 0, append(problems, err), nil
 	} else if err != nil {
 		return 0, nil, err
@@ -53,7 +52,7 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	if err != nil {
 		return 0, nil, err
 	}
-	holdCorruption, err := findCorruption(ctx, runtime.GOMAXPROCS(0), export.ListHoldFiles(), export.CheckHoldFile)
+	holdCorruption, err := findCorruption(ctx, runtime.GOMAXPROCS(0), holdFiles, export.CheckHoldFile)
 	if err != nil {
 		return 0, nil, err
 	}
