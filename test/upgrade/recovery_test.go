@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -107,13 +108,8 @@ func TestRecoveriesOfTheReleaseStayListedAfterAnother(t *testing.T) {
 		released.requireSuccess(t, cluster, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
 	}
 	released.requireSuccess(t, cluster, "partition", "recover", fmt.Sprint(partition.ID), "--yes")
-	var status *admin.Status
-	testcluster.WaitUntil(t, "the partition is repaired", func() bool {
-		status, _ = cluster.Admin.GetStatus(t.Context())
-		return status != nil && !testcluster.HasFault(status) && status.MovingPartitionCount == 0 && status.SystemPartition.Move == nil
-	})
+	status := waitForRepair(t, cluster)
 	require.Len(t, status.Recoveries, 3)
-	time.Sleep(3 * time.Second) // Every node has then saved its directory.
 
 	for _, node := range cluster.Nodes() {
 		node.Binary = current.binary
@@ -123,8 +119,46 @@ func TestRecoveriesOfTheReleaseStayListedAfterAnother(t *testing.T) {
 	later, err := cluster.Admin.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, status.Recoveries, later.Recoveries[:3])
-	require.True(t, slices.ContainsFunc(later.Recoveries[3:], func(recovery loss.Recovery) bool {
-		return recovery.Kind == loss.KindPartition && recovery.Quorum == "present"
-	}))
+	require.True(t, slices.ContainsFunc(later.Recoveries[3:], isRecoveryWithQuorum))
 	require.Equal(t, recoveryKeyCount, bytes.Count(current.requireSuccess(t, cluster, "scan").stdout, []byte("\n")))
+}
+
+func TestRecoveryByTheLastReleaseStaysListedAfterAnother(t *testing.T) {
+	t.Parallel()
+	released, current := getBuilds(t)
+	cluster := startRecoveryCluster(t, released, 5)
+	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
+	failPower(t, cluster, partition.Replicas[0])
+	released.requireSuccess(t, cluster, "cluster", "recover", "--yes")
+	status := waitForRepair(t, cluster)
+	require.True(t, slices.ContainsFunc(status.Recoveries, isRecoveryWithQuorum))
+
+	for _, node := range nodes {
+		node.Binary = current.binary
+	}
+	failPower(t, cluster, cluster.LocatePartition(t, "key").Replicas[0])
+	current.requireSuccess(t, cluster, "cluster", "recover", "--yes")
+	for _, b := range []build{released, current} {
+		var later admin.Status
+		output, _ := runCommand(b.newCommand(t, cluster, "cluster", "status", "--json")) // Its exit code shows the repair in progress.
+		require.NoError(t, json.Unmarshal(output.stdout, &later), output.stderr)
+		require.Greater(t, len(later.Recoveries), len(status.Recoveries), b.name)
+		require.Equal(t, status.Recoveries, later.Recoveries[:len(status.Recoveries)], b.name)
+		require.True(t, slices.ContainsFunc(later.Recoveries[len(status.Recoveries):], isRecoveryWithQuorum), b.name)
+	}
+	require.Equal(t, recoveryKeyCount, bytes.Count(current.requireSuccess(t, cluster, "scan").stdout, []byte("\n")))
+}
+
+func isRecoveryWithQuorum(recovery loss.Recovery) bool {
+	return recovery.Kind == loss.KindPartition && recovery.Quorum == "present"
+}
+
+// waitForRepair returns the status once no partition lacks a replica, and every node has saved its directory.
+func waitForRepair(t *testing.T, cluster *testcluster.Cluster) (status *admin.Status) {
+	testcluster.WaitUntil(t, "the partition is repaired", func() bool {
+		status, _ = cluster.Admin.GetStatus(t.Context())
+		return status != nil && !testcluster.HasFault(status) && status.MovingPartitionCount == 0 && status.SystemPartition.Move == nil
+	})
+	time.Sleep(3 * time.Second)
+	return status
 }
