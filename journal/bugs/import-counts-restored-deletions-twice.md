@@ -1,6 +1,6 @@
 # After a restore of every disk, a resumed import counted its deletions twice
 
-- **Found by:** `TestImportIsCompleteAfterExitCodeZero`, in 1 of the first 400 seeds with an exact `--max-deletes`. The import exited 2 after writes, below its real limit.
+- **Found by:** `TestImportIsCompleteAfterExitCodeZero`, in 1 of 350 seeds, which had an exact `--max-deletes`. The import exited 2 after writes, below its real limit.
 - **Cause:** a resume looked for lost writes only if the record had lost its reservation. Otherwise it took over with the checkpoint's count, and noticed the restore later.
   It then saved a count of zero, but the next process took the higher count from the record.
 - **Fix:** every resume of `import --delete` checks the destination before it chooses its count, and also starts from zero if its predecessor has seen a restore.
