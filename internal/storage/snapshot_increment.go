@@ -28,7 +28,7 @@ const (
 	sampledWork = 128 << 10
 )
 
-// ErrBaseDiffers reports that the base of an incremental snapshot is not an earlier state of the sender's records.
+// ErrBaseDiffers reports that the base of a snapshot is not an earlier state of the sender's records.
 var ErrBaseDiffers = errors.New("the updated records differ from those of the sender")
 
 var errSampleFull = errors.New("the sample is complete")

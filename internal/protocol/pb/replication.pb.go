@@ -1510,8 +1510,10 @@ type SnapshotReply struct {
 	Prefix *StagedPrefix `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Unless this is 0, the recipient has the records of the span as they were before this version. The sender may send an incremental snapshot.
 	BaseNextVersion uint64 `protobuf:"varint,115,opt,name=base_next_version,json=baseNextVersion,proto3" json:"base_next_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With error: the recipient's outdated records differ from the sender's, so it waits for the snapshot of another replica.
+	NeedsOtherSender bool `protobuf:"varint,160,opt,name=needs_other_sender,json=needsOtherSender,proto3" json:"needs_other_sender,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
@@ -1570,6 +1572,13 @@ func (x *SnapshotReply) GetBaseNextVersion() uint64 {
 		return x.BaseNextVersion
 	}
 	return 0
+}
+
+func (x *SnapshotReply) GetNeedsOtherSender() bool {
+	if x != nil {
+		return x.NeedsOtherSender
+	}
+	return false
 }
 
 // StagedPrefix is a storage.StagedPrefix.
@@ -1873,13 +1882,14 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"storedSize\x12)\n" +
 	"\x10hold_chunk_count\x18\x8c\x01 \x01(\rR\x0eholdChunkCount\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
-	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\xc7\x01\n" +
+	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\xf6\x01\n" +
 	"\rSnapshotReply\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x02 \x01(\bR\tisCurrent\x126\n" +
 	"\x06prefix\x18\x04 \x01(\v2\x1e.telwick.internal.StagedPrefixR\x06prefix\x12*\n" +
-	"\x11base_next_version\x18s \x01(\x04R\x0fbaseNextVersionJ\x04\b\x03\x10\x04\"`\n" +
+	"\x11base_next_version\x18s \x01(\x04R\x0fbaseNextVersion\x12-\n" +
+	"\x12needs_other_sender\x18\xa0\x01 \x01(\bR\x10needsOtherSenderJ\x04\b\x03\x10\x04\"`\n" +
 	"\fStagedPrefix\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12!\n" +

@@ -65,13 +65,17 @@ func (s *service) Quarantine(ctx context.Context, request *pb.QuarantineRequest)
 
 // ListCheckedPartitions implements consistency.Replicas.
 func (s *service) ListCheckedPartitions() []consistency.CheckedPartition {
-	return queryReplicas(s.executor, func(_ *loop, r *replica) (partition consistency.CheckedPartition, isChecked bool) {
+	return queryReplicas(s.executor, func(l *loop, r *replica) (partition consistency.CheckedPartition, isChecked bool) {
 		descriptor, checkTime := r.group.Descriptor(), r.apply.applier.GetCheckTime()
 		partition.ID, partition.IsLed = descriptor.PartitionId, r.group.IsLeader()
 		partition.IsInDoubt = r.apply.applier.IsUnconfirmedCopy() && descriptor.Move == nil && descriptor.CountVoters() >= pb.ReplicationFactor
 		if checkTime != 0 {
 			partition.CheckTime = time.UnixMilli(checkTime)
 		}
+		if !partition.IsLed && checkTime != r.listedCheckTime { // Another leader has found all voters equal.
+			l.alarms.setDifference(partition.ID, "")
+		}
+		r.listedCheckTime = checkTime
 		if partition.IsLed {
 			partition.HasLaggingMember = len(r.group.BuildReport().LaggingNodeIds) > 0
 			partition.IsInDoubt = partition.IsInDoubt || slices.ContainsFunc(descriptor.FailedChecks, func(check *pb.FailedCheck) bool { return check.CleanTime == checkTime })

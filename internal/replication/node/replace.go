@@ -57,6 +57,8 @@ type replacement struct {
 	keepsCopy bool
 	// copiesWholeSpan extends that copy to the records that are retained instead of cleared.
 	copiesWholeSpan bool
+	// hasDifferingBase is true if the old records differ from the snapshot, and isBaseDisputed if nothing shows which are wrong.
+	hasDifferingBase, isBaseDisputed bool
 	// installed is the state of the snapshot, or nil.
 	installed *statemachine.State
 	// hasMissedEntries is true if replaced is removed without having applied the entries before its removal.
@@ -183,11 +185,11 @@ func (p *replacement) keepOldData(span storage.Span, staged *storage.Staged) err
 		return nil
 	}
 	history := p.replaced.describeHistory()
-	history.IsDisputed = consistency.IsDisputedReason(p.replaced.outOfServiceReason)
+	history.IsDisputed = p.isBaseDisputed || consistency.IsDisputedReason(p.replaced.outOfServiceReason)
 	return p.quarantineSpan(span, staged, history, p.replaced.group.ReplicaID())
 }
 
-// copyReplacedSpans copies the retained records from before a recovery that the snapshot would replace, and whose writes it may lack.
+// copyReplacedSpans copies the retained records that the snapshot would replace, if they differ from it, or are from before a recovery and may have writes that it lacks.
 func (p *replacement) copyReplacedSpans() error {
 	if p.installed == nil || p.installed.Descriptor().IsSystem() {
 		return nil
@@ -195,11 +197,16 @@ func (p *replacement) copyReplacedSpans() error {
 	descriptor := p.installed.Descriptor()
 	for _, span := range p.retained.listSpans() {
 		former, overlap := span.State.Partition, span.Interval().Intersect(descriptor.Interval())
-		if overlap.IsEmpty() || !isFromBeforeRecovery(former, descriptor) || (!span.IsDifferent && p.installed.HasWritesOf(statemachine.Import(span.State))) {
+		if overlap.IsEmpty() {
 			continue
 		}
-		copied := storage.Span{Keyspace: storage.KeyspaceData, Interval: overlap}
-		if err := p.quarantineSpan(copied, nil, statemachine.DescribeRetainedSpan(span), former.FindMemberOnNode(p.config.NodeID).GetReplicaId()); err != nil {
+		mayHaveLostWrites := isFromBeforeRecovery(former, descriptor) && (span.IsDifferent || !p.installed.HasWritesOf(statemachine.Import(span.State)))
+		if !mayHaveLostWrites && !p.hasDifferingBase {
+			continue
+		}
+		copied, history := storage.Span{Keyspace: storage.KeyspaceData, Interval: overlap}, statemachine.DescribeRetainedSpan(span)
+		history.IsDisputed = p.isBaseDisputed
+		if err := p.quarantineSpan(copied, nil, history, former.FindMemberOnNode(p.config.NodeID).GetReplicaId()); err != nil {
 			return err
 		}
 	}

@@ -69,6 +69,10 @@ type replica struct {
 	copyRetryTick uint64
 	// comparison is the last one that let a move copy the replica.
 	comparison sourceComparison
+	// listedCheckTime is AppliedState.CheckTime at the last ListCheckedPartitions.
+	listedCheckTime int64
+	// nextSenderChangeTick is the first tick at which the recipient of a snapshot can make the replica transfer its leadership again.
+	nextSenderChangeTick uint64
 
 	size        splitpolicy.SizeTracker
 	load        splitpolicy.LoadTracker

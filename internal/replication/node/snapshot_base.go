@@ -20,6 +20,9 @@ type snapshotBase struct {
 	appliedIndex uint64
 	// writeTime is when its leader accepted the last write of the records.
 	writeTime int64
+	// incoming and sourceNodeID are the descriptor and AppliedState.SourceNodeId of the snapshot.
+	incoming     *pb.Descriptor
+	sourceNodeID uint64
 }
 
 // snapshotBases chooses the bases of incoming snapshots. The loop owns it. Its maps are by partition ID.
@@ -30,10 +33,13 @@ type snapshotBases struct {
 	// failedCounts and refusedIndexes hold the attempts since the last installation. The latter has the replica's applied index.
 	failedCounts   map[uint64]int
 	refusedIndexes map[uint64]uint64
+	differences    map[uint64]*baseDifference
 }
 
 func newSnapshotBases(l *loop) snapshotBases {
-	return snapshotBases{loop: l, offered: map[uint64]snapshotBase{}, failedCounts: map[uint64]int{}, refusedIndexes: map[uint64]uint64{}}
+	return snapshotBases{
+		loop: l, offered: map[uint64]snapshotBase{}, failedCounts: map[uint64]int{}, refusedIndexes: map[uint64]uint64{}, differences: map[uint64]*baseDifference{},
+	}
 }
 
 // checkReplay refuses a snapshot while the replica advances through its own log, as after a start. Each entry would outdate the base.
@@ -46,17 +52,20 @@ func (b *snapshotBases) checkReplay(partitionID uint64) error {
 	return group.NewOverloadError(b.loop.config.NodeID, "the replica is applying its own log")
 }
 
-// offer calls done with the version from which the node lacks the writes of state, whose span is reserved, or with 0 if it has no base.
+// offer calls done with the version from which the node lacks the writes of state, whose span is reserved, or with 0 if it has no base
+// or knows that it differs.
 func (b *snapshotBases) offer(state *statemachine.State, done func(sinceVersion uint64)) {
 	l, descriptor := b.loop, state.Descriptor()
 	offerRecords := func(r *replica, base *statemachine.State, held position.Interval) {
 		// Only within one history do equal versions mean equal records.
 		isBase := held.Intersect(state.Span().Interval) == state.Span().Interval && state.HasWritesOf(base)
-		if !isBase || descriptor.IsSystem() || b.failedCounts[descriptor.PartitionId] >= maxFailedIncrements {
+		if !isBase || descriptor.IsSystem() || b.findDifference(state) != nil {
 			done(0)
 			return
 		}
-		b.offered[descriptor.PartitionId] = snapshotBase{replica: r, appliedIndex: base.AppliedIndex(), writeTime: base.WriteTime()}
+		b.offered[descriptor.PartitionId] = snapshotBase{
+			replica: r, appliedIndex: base.AppliedIndex(), writeTime: base.WriteTime(), incoming: descriptor, sourceNodeID: state.GetSourceNodeID(),
+		}
 		done(base.GetSnapshotOrigin().NextVersion)
 	}
 	if r := l.replicas.find(descriptor.PartitionId); r != nil {
@@ -89,32 +98,26 @@ func (b *snapshotBases) checkUnchanged(partitionID uint64, replaced *replica, re
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the replica of partition %d on node %d has changed during an incremental snapshot", partitionID, b.loop.config.NodeID)
 }
 
-// recordFailure takes the error of an incremental snapshot.
-func (b *snapshotBases) recordFailure(partitionID uint64, err error) {
-	b.failedCounts[partitionID]++
-	base := b.offered[partitionID]
-	hasChanged := base.replica != nil && (!base.replica.isRunning() || base.replica.group.AppliedIndex() != base.appliedIndex)
-	if !hasChanged && errors.Is(err, storage.ErrBaseDiffers) {
-		b.failedCounts[partitionID] = maxFailedIncrements
-		b.loop.metrics.snapshotMismatches.Inc()
-		b.loop.config.Logger.Warn("the outdated records of a partition cannot be updated, so it gets a whole snapshot", "partition", partitionID, "error", err)
-		if base.replica != nil {
-			b.recordDifference(base.replica.group.Descriptor())
-		}
+// isStored reports whether the node has the records of base as they were at its offer.
+func (b *snapshotBases) isStored(base snapshotBase) bool {
+	if base.replica == nil {
+		return collectIntervals(b.loop.retained.listSpans()).Covers(base.incoming.Interval())
 	}
+	return b.loop.replicas.find(base.incoming.PartitionId) == base.replica && base.replica.group.AppliedIndex() == base.appliedIndex
 }
 
-// recordDifference reports that either replica may have served wrong records. No check finds that once the whole snapshot is installed.
-func (b *snapshotBases) recordDifference(descriptor *pb.Descriptor) {
-	s := b.loop.shared
-	s.executor.spawn(func() {
-		if err := s.checker.RecordDifference(s.executor.ctx, descriptor); err != nil {
-			s.config.Logger.Error("an outdated replica differed from the sender of its snapshot", "partition", descriptor.PartitionId, "error", err)
-		}
-	})
+// recordFailure takes the error of an incremental snapshot, or of the comparison of a whole one.
+func (b *snapshotBases) recordFailure(partitionID uint64, err error) {
+	base := b.offered[partitionID]
+	if errors.Is(err, storage.ErrBaseDiffers) && b.isStored(base) && (base.replica == nil || base.replica.isRunning()) {
+		b.addDifference(base, err)
+	} else {
+		b.failedCounts[partitionID]++
+	}
 }
 
 func (b *snapshotBases) forgetAttempts(partitionID uint64) {
 	delete(b.failedCounts, partitionID)
 	delete(b.refusedIndexes, partitionID)
+	delete(b.differences, partitionID)
 }

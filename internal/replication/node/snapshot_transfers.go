@@ -73,25 +73,28 @@ func (t snapshotTransfers) buildTrailer(partitionID uint64, recipient *pb.Member
 }
 
 // ReserveSpan implements snapshot.Installer.
-func (t snapshotTransfers) ReserveSpan(state *statemachine.State, size uint64) (baseNextVersion uint64, err error) {
-	return callLoop(t.executor.ctx, t.executor, func(l *loop, done func(uint64, error)) {
+func (t snapshotTransfers) ReserveSpan(state *statemachine.State, size uint64) (snapshot.Base, error) {
+	return callLoop(t.executor.ctx, t.executor, func(l *loop, done func(snapshot.Base, error)) {
 		if r := l.replicas.find(state.Descriptor().PartitionId); r != nil && l.environment.Tick < r.copyRetryTick {
-			done(0, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d could not quarantine its replica of partition %d", l.config.NodeID, r.group.PartitionID()))
+			done(snapshot.Base{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d could not quarantine its replica of partition %d", l.config.NodeID, r.group.PartitionID()))
 			return
 		}
 		if err := l.snapshots.addReservation(state, size); err != nil {
-			done(0, err)
+			done(snapshot.Base{}, err)
 			return
 		}
-		l.snapshots.bases.offer(state, func(sinceVersion uint64) { done(sinceVersion, nil) })
+		l.snapshots.bases.offer(state, func(sinceVersion uint64) {
+			allowsIncrement := sinceVersion != 0 && l.snapshots.bases.failedCounts[state.Descriptor().PartitionId] < maxFailedIncrements
+			done(snapshot.Base{NextVersion: sinceVersion, AllowsIncrement: allowsIncrement}, nil)
+		})
 	})
 }
 
 // ReleaseSpan implements snapshot.Installer.
-func (t snapshotTransfers) ReleaseSpan(partitionID uint64, incrementErr error) {
+func (t snapshotTransfers) ReleaseSpan(partitionID uint64, baseErr error) {
 	t.executor.post(func(l *loop) {
-		if incrementErr != nil {
-			l.snapshots.bases.recordFailure(partitionID, incrementErr)
+		if baseErr != nil {
+			l.snapshots.bases.recordFailure(partitionID, baseErr)
 		}
 		delete(l.replicas.incoming, partitionID)
 		delete(l.snapshots.reservedSizes, partitionID)

@@ -12,20 +12,28 @@ import (
 	"github.com/telwick/telwick/internal/storage"
 )
 
-// readQuarantinedHistory returns the history of the only replica that the node quarantines.
-func (c *testCluster) readQuarantinedHistory(nodeID uint64) (history *pb.SpanHistory) {
+func (c *testCluster) listQuarantinedHistories(nodeID uint64) (histories []*pb.SpanHistory) {
 	disk := c.nodes[nodeID].disk
-	c.waitUntil("the node has quarantined its replica", func() bool {
-		names, _ := disk.List("store/set-aside")
-		for _, name := range names {
-			if strings.HasSuffix(name, storage.QuarantineHistorySuffix) {
-				content, _ := durable.ReadFile(disk, "store/set-aside/"+name)
-				history = pb.DecodeSpanHistory(content)
+	names, _ := disk.List("store/set-aside")
+	for _, name := range names {
+		if strings.HasSuffix(name, storage.QuarantineHistorySuffix) {
+			content, _ := durable.ReadFile(disk, "store/set-aside/"+name)
+			if history := pb.DecodeSpanHistory(content); history != nil {
+				histories = append(histories, history)
 			}
 		}
-		return history != nil
+	}
+	return histories
+}
+
+// readQuarantinedHistory returns the history of the only replica that the node quarantines.
+func (c *testCluster) readQuarantinedHistory(nodeID uint64) *pb.SpanHistory {
+	var histories []*pb.SpanHistory
+	c.waitUntil("the node has quarantined its replica", func() bool {
+		histories = c.listQuarantinedHistories(nodeID)
+		return len(histories) > 0
 	})
-	return history
+	return histories[0]
 }
 
 func (c *testCluster) requireFailedCheck() {

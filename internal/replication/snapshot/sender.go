@@ -109,6 +109,9 @@ func readReply(stream *stream) (*pb.SnapshotReply, error) {
 	if err := stream.readMessage(reply); err != nil {
 		return nil, err
 	}
+	if reply.NeedsOtherSender {
+		return nil, ErrNeedsOtherSender
+	}
 	if reply.Error != nil {
 		return nil, reply.Error
 	}

@@ -33,6 +33,9 @@ const (
 // entries after the replica's match index has no other way to learn that.
 var ErrReplicaIsCurrent = errors.New("the replica has already applied the snapshot's index")
 
+// ErrNeedsOtherSender reports a recipient whose outdated records differ from the sender's. Another replica can show which are wrong.
+var ErrNeedsOtherSender = errors.New("the recipient's records differ from the sender's, so it waits for another replica")
+
 // PeerCheck reports whether a node has been in contact on another connection throughout the last period.
 // One that has lost power and restarted is in contact again, but has not closed its earlier connections.
 type PeerCheck func(nodeID uint64, period time.Duration) bool
