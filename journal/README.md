@@ -126,6 +126,7 @@ A decision that the code no longer follows is marked here and at the top of its 
 - [maintenance](decisions/maintenance.md): The maintenance of a zone.
 - [feature-level](decisions/feature-level.md): One number says which commands every node understands.
 - [level-3](decisions/level-3.md): A build runs only beside the preceding release at its newest level.
+- [job-model](decisions/job-model.md): Seeded tests of the guards and exit codes of jobs, and the bugs that they find.
 
 ### Clients and interfaces
 
