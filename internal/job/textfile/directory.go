@@ -83,6 +83,9 @@ func (l *directoryListing) reportDefect(format string, arguments ...any) error {
 
 func (l *directoryListing) addEntry(filePath string, entry fs.DirEntry) error {
 	name := entry.Name()
+	if entry.IsDir() && strings.Contains(name, "=") && !strings.HasPrefix(name, ".") {
+		return nil // The value of a partition may end like any file name.
+	}
 	isUnfinished, isMetadata := unfinishedName.MatchString(name), metadataName.MatchString(name) || isSparkLog(filePath)
 	if isUnfinished {
 		if err := l.reportDefect("%s shows that the job or transfer that writes the directory has not finished", filePath); err != nil {

@@ -29,15 +29,15 @@ type manifestIndex struct {
 	closed map[string]string
 	// finished holds the directories with a marker of success.
 	finished map[string]bool
-	// streamed holds the directories with a log of Spark's streaming output.
-	streamed map[string]bool
+	// streamed maps each directory with a log of Spark's streaming output to the most components in the path of a file below it, or 0.
+	streamed map[string]int
 }
 
 // checkMetadata compares l.files with what their writer left beside them.
 func (l *directoryListing) checkMetadata(ctx context.Context) error {
 	index := &manifestIndex{
 		added: map[string]listedFile{}, removed: map[string]bool{}, rowCounts: map[string]*int64{}, closed: map[string]string{}, finished: map[string]bool{},
-		streamed: map[string]bool{},
+		streamed: map[string]int{},
 	}
 	slices.Sort(l.metadataPaths)
 	for _, metadataPath := range l.metadataPaths {

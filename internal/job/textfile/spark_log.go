@@ -26,13 +26,15 @@ func isSparkLog(filePath string) bool {
 func (l *directoryListing) readSparkLog(logPath string, index *manifestIndex) error {
 	logDirectory := path.Dir(logPath)
 	tableDirectory := path.Dir(logDirectory)
-	if !index.streamed[tableDirectory] {
-		index.streamed[tableDirectory] = true
+	depth, isKnown := index.streamed[tableDirectory]
+	if !isKnown {
 		for _, file := range l.files {
-			if tableDirectory == "." || strings.HasPrefix(file.Path, tableDirectory+"/") {
+			if relativePath, isInTable := strings.CutPrefix(file.Path, tableDirectory+"/"); isInTable || tableDirectory == "." {
+				depth = max(depth, strings.Count(relativePath, "/")+1)
 				index.closed[path.Dir(file.Path)], index.finished[path.Dir(file.Path)] = logDirectory, true
 			}
 		}
+		index.streamed[tableDirectory] = depth
 	}
 	entries, err := decodeDocuments[sparkLogEntry](l, logPath)
 	for _, entry := range entries {
@@ -40,10 +42,10 @@ func (l *directoryListing) readSparkLog(logPath string, index *manifestIndex) er
 		if err != nil {
 			return fmt.Errorf("%s: %w", logPath, err)
 		}
-		// Only name=value directories lie between the table and its files.
+		// Only name=value directories lie between the table and its files. The table itself may have such a name, so its files bound their number.
 		parts := strings.Split(uri.Path, "/")
 		first := len(parts) - 1
-		for first > 0 && strings.Contains(parts[first-1], "=") {
+		for first > 0 && len(parts)-first != depth && strings.Contains(parts[first-1], "=") {
 			first--
 		}
 		if filePath := path.Join(tableDirectory, path.Join(parts[first:]...)); entry.Action == "delete" {
