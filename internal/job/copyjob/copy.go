@@ -141,6 +141,7 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 		source: source, destination: destination, reconciler: &writejob.Reconciler{Writer: writejob.NewBatchWriter(destination, nil), DeletionLimiter: options.Limiter, IsDryRun: isDryRun},
 		sourceBaseline: sourceBaseline, destinationBaseline: continuity.RecordBaseline(destination, options.Segment.Interval()),
 		options: options, runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
+		followWorkerCount: cmp.Or(options.Workers, max(minFollowWorkers, followWorkersPerCopyWorker*destinationWorkers)),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.
 			ScanOptions: kvclient.ScanOptions{Interval: new(options.Segment.Interval()), PageBytes: job.PageSize, PageRecords: block.TargetRunRecords},

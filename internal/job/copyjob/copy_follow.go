@@ -23,8 +23,10 @@ const (
 	// maxCurrentLag is the lag up to which the copy keeps up.
 	maxCurrentLag = 2 * time.Second
 	// followInterval is the least time between the starts of two rounds, each of which asks every partition.
-	followInterval   = 500 * time.Millisecond
-	maxFollowWorkers = 64
+	followInterval = 500 * time.Millisecond
+	// A page takes two round trips to the destination, for the history and for its records, so a distant one needs more workers.
+	minFollowWorkers           = 64
+	followWorkersPerCopyWorker = 2 * pagesPerCopyWorker
 	// A check of every partition of the destination follows the previous one after minCheckInterval, or
 	// after checkIntervalFactor times its duration if that is more.
 	minCheckInterval    = 2 * time.Second
@@ -43,7 +45,7 @@ type follower struct {
 func newFollower(c *copier) *follower {
 	return &follower{
 		source: c.source, options: c.options, progress: c.progress,
-		scan:       kvclient.ParallelOptions{ScanOptions: c.scan.ScanOptions, Workers: cmp.Or(c.options.Workers, maxFollowWorkers), Limiter: c.options.Limiter},
+		scan:       kvclient.ParallelOptions{ScanOptions: c.scan.ScanOptions, Workers: c.followWorkerCount, Limiter: c.options.Limiter},
 		reconciler: &writejob.Reconciler{Writer: writejob.NewBatchWriter(c.destination, nil), Deletions: writejob.NewUnlimitedBudget(), DeletionLimiter: c.options.Limiter},
 	}
 }

@@ -26,9 +26,9 @@ type copier struct {
 	// The baselines are from the moment at which each client connected.
 	sourceBaseline, destinationBaseline *continuity.Baseline
 	// scan.Checkpoint supplies everything but the unread intervals.
-	scan     kvclient.ParallelOptions
-	runCount int
-	progress *copyProgress
+	scan                        kvclient.ParallelOptions
+	runCount, followWorkerCount int
+	progress                    *copyProgress
 }
 
 // copyRemaining runs a pass over the intervals that c.progress lacks.

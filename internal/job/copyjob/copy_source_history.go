@@ -6,13 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
@@ -81,80 +78,6 @@ func (l *destinationLock) replaceLocks(ctx context.Context, locks []*pb.WriteLoc
 		complete(held)
 		return held
 	})
-}
-
-// historyWriter stores what a copy has seen of the source in its held lock, under one generation. So the destination shows
-// every write of the source that it has, whichever checkpoint a successor resumes. It is safe for concurrent use.
-type historyWriter struct {
-	lock    *destinationLock
-	monitor *continuity.Monitor
-
-	mutex sync.Mutex
-	// next collects the callers that share the next commit. It is nil without any.
-	next *historyCommit
-
-	// commitLock orders the commits, and guards their results and storedDigests.
-	commitLock    chanlock.Lock
-	storedDigests map[position.Interval]uint64
-}
-
-type historyCommit struct {
-	intervals position.Set
-	isDone    bool
-	err       error
-}
-
-func newHistoryWriter(lock *destinationLock, monitor *continuity.Monitor) *historyWriter {
-	return &historyWriter{lock: lock, monitor: monitor, commitLock: chanlock.New(), storedDigests: map[position.Interval]uint64{}}
-}
-
-// storeHistory must follow a read of the source in intervals, and precede the writes that result from it.
-func (w *historyWriter) storeHistory(ctx context.Context, intervals ...position.Interval) error {
-	if len(intervals) == 0 {
-		return nil
-	}
-	w.mutex.Lock()
-	w.next = cmp.Or(w.next, &historyCommit{})
-	commit := w.next
-	for _, interval := range intervals {
-		commit.intervals.Add(interval)
-	}
-	w.mutex.Unlock()
-	if err := w.commitLock.LockContext(ctx); err != nil {
-		return err
-	}
-	defer w.commitLock.Unlock()
-	if !commit.isDone {
-		w.mutex.Lock()
-		w.next = nil
-		w.mutex.Unlock()
-		commit.isDone, commit.err = true, w.commitIntervals(ctx, &commit.intervals)
-	}
-	return commit.err
-}
-
-func (w *historyWriter) commitIntervals(ctx context.Context, needed *position.Set) error {
-	var outdated []*pb.WriteLock
-	digests := map[position.Interval]uint64{}
-	for _, partition := range w.lock.cluster.ListKnownPartitions(needed) {
-		interval := partition.Intersect(w.lock.options.Segment.Interval())
-		parts, err := divideHistory(w.monitor.SummarizeInterval(interval), interval, needed)
-		if err != nil {
-			return err
-		}
-		for _, part := range parts {
-			if digest := xxh3.Hash(part.encoded); digest != w.storedDigests[part.interval] {
-				held := w.lock.held.WithInterval(part.interval)
-				held.SourceWatermarks, held.MayHaveRecords = part.encoded, true
-				outdated, digests[part.interval] = append(outdated, held), digest
-			}
-		}
-	}
-	if err := w.lock.cluster.ReplaceLocks(ctx, outdated, func(held *pb.WriteLock) *pb.WriteLock { return held }); err != nil {
-		return fmt.Errorf("store the history of the source: %w", err)
-	}
-	maps.Copy(w.storedDigests, digests)
-	return nil
 }
 
 // checkSourceHistory fails if the source has lost writes since the finished copy of lock, or since any
