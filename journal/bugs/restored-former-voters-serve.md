@@ -24,3 +24,5 @@ All partitions then wait for one of them or for `cluster recover`. Before, only 
 - A strict majority of the nodes. Three restored nodes of five are one, and a restored controller removes the down nodes that it takes for empty from the lease membership.
 - The controller alone. After a power failure the system partition needs all five of its voters, so one dead machine could stop every partition.
 - All nodes but one, in a cluster of any size. With 2 of 30 machines off after a power failure, all 120 partitions of `TestRecoveryEndsTheWaitAfterAPowerFailureWithoutALoss` waited, instead of 24.
+
+**A bug of this fix.** A new cluster waited for the confirmation too, so a chosen first leader sometimes lost its election: `TestEachLeaderOfANewClusterHasOneActiveFollower` failed 57 of about 810 runs. The request of `cluster init` now confirms the first directory.

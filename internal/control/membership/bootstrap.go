@@ -106,6 +106,7 @@ func (j *joiner) handleFound(_ context.Context, bootstrapConfig *pb.BootstrapCon
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", j.identity.GetAddress())
 		}
 		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig, ClusterName: j.clusterName})
+		j.onFound()
 		return nil
 	})
 }

@@ -20,6 +20,7 @@ const (
 //   - Contacts with all other nodes but one, since a later quorum has two, or with all but 1/maxAbsentDivisor of them.
 //   - A controller's directory. The system partition has passed its own fence then.
 //   - A response from a node whose directory is confirmed.
+//   - The request of `cluster init`, before which no partition can have moved.
 
 // IsDirectoryConfirmed reports whether the directory is known not to come from restored disks alone.
 func (m *Member) IsDirectoryConfirmed() bool { return m.gate.isDirectoryConfirmed(time.Now()) }
@@ -32,6 +33,8 @@ func (m *Member) ListUncontactedNodes() []uint64 {
 func (g *deliveryGate) isDirectoryConfirmed(now time.Time) bool {
 	return !g.isLeaseExpired(now) && g.hasConfirmation.Load()
 }
+
+func (g *gossiper) confirmFirstDirectory() { g.confirmedContactTime.Store(new(time.Now())) }
 
 // updateConfirmation follows each renewal of the lease.
 func (r *leaseRenewer) updateConfirmation() {

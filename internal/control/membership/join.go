@@ -41,6 +41,8 @@ type joiner struct {
 	maxInitialReplicaCount uint32
 	logger                 *slog.Logger
 	joinSignal             wakeup.Signal
+	// onFound is called when `cluster init` gives the node its identity.
+	onFound func()
 	// reservationDeadline is when a coordinator's reservation expires. The identity's lock guards it.
 	reservationDeadline time.Time
 }

@@ -134,7 +134,7 @@ func Open(config Config) (*Member, error) {
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
-		formerCluster: config.FormerCluster, clusterName: config.ClusterName,
+		formerCluster: config.FormerCluster, clusterName: config.ClusterName, onFound: m.gossiper.confirmFirstDirectory,
 	}
 	if bootstrapConfig := store.GetState().BootstrapConfig; bootstrapConfig != nil && m.GetDirectoryVersion() == 0 {
 		m.relay.Apply(buildFirstDirectory(bootstrapConfig))
