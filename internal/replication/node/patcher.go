@@ -131,8 +131,15 @@ func (p *patcher) patchFirstPart(r *replica, nodeID uint64, damage storage.Damag
 		return position.Interval{Start: interval.End, End: interval.End}, err
 	}
 	err = p.waitForWrites(ctx, r, response.WriteCount, func(state *statemachine.State) error {
-		return state.CheckWritePrefix(response.WriteCount, response.LastWriteHashes)
+		err := state.CheckWritePrefix(response.WriteCount, response.LastWriteHashes)
+		if err == nil && r.isRunning() { // The patch has the wrong records of its sender too, so the two are one vote.
+			r.apply.applier.MarkCopy(nodeID)
+		}
+		return err
 	})
+	if err == nil { // This commits the mark before the patch.
+		err = p.waitForWrites(ctx, r, 0, func(*statemachine.State) error { return nil })
+	}
 	if err == nil {
 		err = p.config.Engine.Patch(damage, storage.Patch{Interval: patched, Rows: response.Rows})
 	}
