@@ -8,6 +8,7 @@ A tied check was not repeated in its period, and its alarm was only in the leade
 **Fix.**
 
 - A move that is no repair checks the partition before its snapshot. It goes on once a second replica confirms the leader, and is rolled back after a difference without a majority.
+  Its timeout is 10 minutes and a second for each MiB. A fixed one could have kept a partition of 16 GiB from ever moving (`TestTimeoutOfAMovesComparisonGrowsWithThePartition`).
 - Any other snapshot records its source in `AppliedState.source_node_id`. Replicas with one source are one vote, until a check finds all voters equal. Such a copy asks for that check within 5 s.
 - A minority with as many sources as the majority is **disputed**. It is still rebuilt, but its differing records are reported as lost writes, and never erased.
 - An incremental snapshot whose base differs records a failed check.

@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 )
 
-// ConfirmOwnReplica checks a partition that the node leads, before a move copies its replica. It calls done once: as soon
+// minCheckBytesPerSecond extends the timeout of a comparison by the partition's size, so that a large one on busy nodes can move.
+const minCheckBytesPerSecond = 1 << 20
+
+// ConfirmOwnReplica checks a partition of size bytes that the node leads, before a move copies its replica. It calls done once: as soon
 // as a replica with another source has the same checksum, which confirms it, or else at the end of the check. Without
 // an error, no other replica contradicts it.
-func (c *Checker) ConfirmOwnReplica(ctx context.Context, partitionID uint64, done func(isConfirmed bool, err error)) {
-	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout)
+func (c *Checker) ConfirmOwnReplica(ctx context.Context, partitionID uint64, size int64, done func(isConfirmed bool, err error)) {
+	ctx, cancel := context.WithTimeout(ctx, requestedCheckTimeout+time.Duration(size/minCheckBytesPerSecond)*time.Second)
 	defer cancel()
 	var ownVotes tally
 	checkID := max(rand.Uint64()&^readsDiskFlag, 2) // 0 is no check.
