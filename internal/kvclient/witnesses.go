@@ -184,7 +184,7 @@ func (p *unwitnessedPart) addUptime(uptime nodeUptime, start watermark.Start) {
 	}
 	_, isCovered := uptime.locateStart(start)
 	duration := voter.LimitUptime(uptime.id, uptime.duration)
-	if isCovered && (duration == uptime.duration || start.Follows(computeMaxBootTime(int64(duration)))) {
+	if (isCovered && duration >= uptime.duration) || start.Follows(computeMaxBootTime(int64(duration))) {
 		p.witnessCount++
 	} else {
 		p.nonWitnessCount++

@@ -29,6 +29,8 @@ type partialRestore struct {
 	// leaderIndex is the voter that leads during that move. With movesLastVoter, the move replaces the last voter.
 	leaderIndex    int
 	movesLastVoter bool
+	// isTargetNew gives the target of that move an uptime that begins after the restore, as that of a new node does.
+	isTargetNew bool
 }
 
 // runAcrossPartialRestore starts a history, a checkpoint and a job while the first partition is unavailable, and then restores
@@ -86,9 +88,17 @@ func runAcrossPartialRestore(t *testing.T, restore partialRestore, options ...fu
 		}
 		c.StartNodes(voterIDs...)
 		c.WaitForHealthyPartitions()
+		targetID := uint64(1)
+		if restore.isTargetNew {
+			targetID = nodeCount
+			c.StopNodes(targetID)
+			c.Nodes[targetID-1].Config.Markers = nil
+			c.StartNodes(targetID)
+			c.WaitForHealthyPartitions()
+		}
 		if restore.movesVoter {
 			c.TransferLeadership(partitions[index].ID, voterIDs[restore.leaderIndex])
-			c.MovePartition(partitions[index].ID, map[bool]uint64{false: voterIDs[0], true: voterIDs[2]}[restore.movesLastVoter], 1)
+			c.MovePartition(partitions[index].ID, map[bool]uint64{false: voterIDs[0], true: voterIDs[2]}[restore.movesLastVoter], targetID)
 			time.Sleep(time.Minute) // The client learns of the move.
 		}
 		_, err = c.Store.Get(t.Context(), key)
@@ -143,6 +153,28 @@ func TestVoterThatReplacesAWitnessIsAWitness(t *testing.T) {
 	for leaderIndex := range 3 {
 		require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, partialRestore{restoredCount: 1, movesVoter: true, leaderIndex: leaderIndex}))
 	}
+}
+
+func TestVoterOnANewNodeIsAWitnessOnlyIfAMajorityWas(t *testing.T) {
+	for name, test := range map[string]struct {
+		restore    partialRestore
+		isReported bool
+	}{
+		"majority of witnesses":    {partialRestore{restoredCount: 1}, false},
+		"leader without the write": {partialRestore{restoredCount: 2, isFirstVoterBehind: true, movesLastVoter: true}, true},
+		"no witness":               {partialRestore{restoredCount: 3}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			test.restore.movesVoter, test.restore.isTargetNew = true, true
+			require.Equal(t, slices.Repeat([]bool{test.isReported}, 3), runAcrossPartialRestore(t, test.restore))
+		})
+	}
+}
+
+// Below feature level 3, the inherited time is that of the leader alone.
+func TestVoterOnANewNodeIsNoWitnessAtFeatureLevel2(t *testing.T) {
+	restore := partialRestore{restoredCount: 2, isFirstVoterBehind: true, movesVoter: true, movesLastVoter: true, isTargetNew: true}
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, restore, holdLevel))
 }
 
 func TestVoterThatALeaderWithoutALostWriteAddsIsNoWitness(t *testing.T) {

@@ -174,7 +174,8 @@ func (p *planner) computeUptimeBound(host *pb.SealReport, former *pb.Descriptor)
 		}
 		return voter.LimitUptime(p.Reports[index].UptimeId, time.Duration(p.Reports[index].UptimeDuration))
 	})
-	return pb.ComputeUptimeBound(host.UptimeId, time.Duration(host.UptimeDuration), witnessedTime)
+	duration := time.Duration(host.UptimeDuration)
+	return pb.ComputeUptimeBound(host.UptimeId, duration, min(witnessedTime, duration))
 }
 
 func (p *planner) choosePartitionID(part *part) uint64 {

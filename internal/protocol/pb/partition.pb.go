@@ -433,6 +433,7 @@ type Member struct {
 	IsForcedLost bool `protobuf:"varint,4,opt,name=is_forced_lost,json=isForcedLost,proto3" json:"is_forced_lost,omitempty"`
 	// The moment of its node's uptime before which the voter is no witness of the partition: the uptime's ID plus
 	// milliseconds. 0, or a moment of an earlier uptime, excludes nothing. A leader of release 0.3.0 sets none.
+	// From feature level 3, the milliseconds are negative if the voter has inherited a time before that uptime.
 	UptimeBound   uint64 `protobuf:"fixed64,5,opt,name=uptime_bound,json=uptimeBound,proto3" json:"uptime_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

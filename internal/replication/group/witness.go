@@ -11,7 +11,7 @@ import (
 )
 
 // A majority of voters whose nodes have been up since some moment has every write that was acknowledged by then. A voter lacked those
-// before it was added, so a promotion records how much of its node's uptime counts: as much as a majority of the earlier voters covers.
+// before it was added, so a promotion records since when it counts: since a majority of the earlier voters does, even if its node started later.
 
 // witnessSurveyTicks bounds how long a promotion waits for the answers of a majority. A voter without one counts as no witness.
 const witnessSurveyTicks = TicksPerSecond
@@ -102,10 +102,14 @@ func (g *Group) recordWitnessAnswer(replicaID uint64, witnessedTime time.Duratio
 	}
 }
 
-// answerWitnessedTime sends the bound that limits this node's uptime to witnessedTime. A delay of the request only shortens that.
+// answerWitnessedTime sends the bound that makes this replica a witness for witnessedTime. A delay of the request only shortens that.
 func (g *Group) answerWitnessedTime(received Received, witnessedTime time.Duration) {
 	uptime := g.environment.Uptime
-	bound := pb.ComputeUptimeBound(uptime.ID, g.environment.RoundTime.Sub(uptime.StartTime), witnessedTime)
+	duration := g.environment.RoundTime.Sub(uptime.StartTime)
+	if g.environment.FeatureLevel < feature.Level3 { // The leader has made no survey.
+		witnessedTime = min(witnessedTime, duration)
+	}
+	bound := pb.ComputeUptimeBound(uptime.ID, duration, witnessedTime)
 	g.controls.send(received.FromNodeID, received.FromReplicaID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_UptimeBound{UptimeBound: bound}})
 }
 
