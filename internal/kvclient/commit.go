@@ -48,6 +48,7 @@ func (c *Client) Commit(ctx context.Context, mutations []Mutation) (BatchResult,
 		for i := range operations {
 			operations[i].recordResponse(response)
 		}
+		clearFailuresBesideHeld(sent)
 	}
 	result := collectResults(operations)
 	if len(result.Failures) > 0 {

@@ -38,6 +38,18 @@ func fenceHeld(operations []*operation, err error, state *retryState) (mustRepea
 	return mustRepeat
 }
 
+// clearFailuresBesideHeld makes the result of a repeated atomic request that of its refusal, which lists only the held operations.
+func clearFailuresBesideHeld(operations []*operation) {
+	if !slices.ContainsFunc(operations, func(o *operation) bool { return IsHeld(o.err) }) {
+		return
+	}
+	for _, o := range operations {
+		if !IsHeld(o.err) {
+			o.err = nil
+		}
+	}
+}
+
 // selectHeldByOthers returns the held operations that follow one of their key which was not held. A partition lists
 // those because that one would create the key, but applies nothing of a refused request.
 func selectHeldByOthers(operations []*operation, isHeld func(*operation) bool) (selected []*operation) {
