@@ -2,13 +2,14 @@
 
 import json
 from binascii import a2b_base64
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import contextmanager
 from dataclasses import KW_ONLY, dataclass
 from typing import Any
 from urllib.parse import urlencode
 
 from ._encoding import encode_base64, encode_key
-from ._errors import Error
+from ._errors import Error, OutcomeUnknownError
 from ._http import Request
 from ._position import find_tag
 from ._transport import Transport
@@ -39,9 +40,23 @@ def add_holds(transport: Transport, holds: Iterable[Hold]) -> None:
             size = 0
         requests[-1].append(encoded)
         size += len(encoded)
+    added_count = 0
     for encoded_holds in requests:
         body = '{"holds":[' + ",".join(encoded_holds) + "]}"
-        transport.send_with_retries(Request("POST", "/v1/holds", body.encode()))
+        with _report_partial_change(added_count):
+            transport.send_with_retries(Request("POST", "/v1/holds", body.encode()))
+        added_count += len(encoded_holds)
+
+
+@contextmanager
+def _report_partial_change(changed_count: int) -> Iterator[None]:
+    """Convert an Error to an OutcomeUnknownError if earlier requests of the call have changed changed_count holds."""
+    try:
+        yield
+    except Error as error:
+        if changed_count == 0:
+            raise
+        raise OutcomeUnknownError(f"the call stopped after at least {changed_count} holds: {error}", error.code) from error
 
 
 def _encode_hold(hold: Hold) -> str:
@@ -60,7 +75,13 @@ def list_holds(transport: Transport, case: str | None) -> Generator[Hold, None, 
 
 
 def remove_holds(transport: Transport, case: str) -> int:
-    return sum(page["removed_count"] for page in _read_pages(transport, "DELETE", case))
+    pages, removed_count = _read_pages(transport, "DELETE", case), 0
+    while True:
+        with _report_partial_change(removed_count):
+            page = next(pages, None)
+        if page is None:
+            return removed_count
+        removed_count += page["removed_count"]
 
 
 def _read_pages(transport: Transport, method: str, case: str | None) -> Generator[dict[str, Any], None, None]:
