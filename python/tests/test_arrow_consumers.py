@@ -57,6 +57,13 @@ def test_field_name_selects_that_field_or_is_refused(client: telwick.Client, cap
         assert raised.value.code == "invalid_argument"
 
 
+def test_exact_field_name_is_refused_if_a_record_has_only_its_trimmed_form(client: telwick.Client) -> None:
+    client.put("photo", json.dumps({"owner": "a"}))
+    with pytest.raises(telwick.Error, match='a field "owner", and none named " owner"'):
+        telwick.scan_batches(fields={" owner": "string"}).read_all()
+    assert telwick.scan_batches(fields={" owner": "string", "owner": "string"}).read_all()["owner"].to_pylist() == ["a"]
+
+
 def test_second_loop_fails(client: telwick.Client) -> None:
     client.write_batch(PHOTOS)
     scan = telwick.scan_batches()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -33,7 +34,7 @@ type Options struct {
 type Writer struct {
 	options Options
 	schema  *arrow.Schema
-	// fieldNames holds the name of each field, and then the text of each field that textIndexes names.
+	// fieldNames holds the name of each field, and then another reading of each field that textIndexes names: as typed, or trimmed.
 	fieldNames  []string
 	textIndexes []int
 	// isFieldPresent is true for each field that has a cell other than null in a written batch.
@@ -65,8 +66,10 @@ func NewWriter(output io.Writer, options Options) *Writer {
 		columns = append(columns, arrow.Field{Name: field.getColumnName(), Type: fieldTypes[field.Type].arrowType, Nullable: true})
 	}
 	for index, field := range options.Fields {
-		if field.text != "" && !slices.Contains(w.fieldNames, field.text) {
-			w.fieldNames, w.textIndexes = append(w.fieldNames, field.text), append(w.textIndexes, index)
+		for _, text := range []string{field.text, strings.TrimSpace(field.Name)} {
+			if text != "" && !slices.Contains(w.fieldNames, text) {
+				w.fieldNames, w.textIndexes = append(w.fieldNames, text), append(w.textIndexes, index)
+			}
 		}
 	}
 	w.isFieldPresent = make([]bool, len(options.Fields))
@@ -104,7 +107,8 @@ func (w *Writer) BuildBatch(records []page.Record) (*Batch, error) {
 		}
 		for offset, index := range w.textIndexes {
 			if field := &w.options.Fields[index]; texts[index] == nil && texts[len(values)+offset] != nil {
-				return nil, fmt.Errorf("the key %q has a field %q, and none named %q: to select the former, quote it and append its type", record.Key, field.text, field.Name)
+				return nil, fmt.Errorf("the key %q has a field %q, and none named %q: to select the former, quote its exact name and append its type",
+					record.Key, w.fieldNames[len(values)+offset], field.Name)
 			}
 		}
 		for index, text := range texts[:len(w.options.Fields)] {
