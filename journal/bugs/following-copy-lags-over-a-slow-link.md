@@ -14,3 +14,12 @@ One run each of the tester's case, with 3,000 writes/s, on 4 CPUs of a busy mach
 | 0.4.0 | 1.2 to 2.7 s | 11 | 5.5 s |
 | Before the fix | 2.9 to 8.1 s | 0 | 8.4 s |
 | After the fix | 1.0 to 2.3 s | 14 | 7.0 s |
+
+`BenchmarkCopyOverDelay` gave these first passes in alternating runs, without a writer in the source. Without a delay, the machine's load dominates.
+
+| Records, round trip | Before, records/s | After |
+| --- | --- | --- |
+| 2,000, none | 17,946; 17,448 | 11,918; 15,756 |
+| 2,000, 80 ms | 337; 335 | 336; 336 |
+| 500,000, none | 184,297; 171,864 | 235,669 |
+| 500,000, 80 ms | 59,748; 62,468 | 65,767 |
