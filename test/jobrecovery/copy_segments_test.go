@@ -164,22 +164,28 @@ func (c checkedConnection) Write(data []byte) (int, error) {
 
 func TestCutOverThatTheSourceDoesNotConfirmLeavesTheDestinationLocked(t *testing.T) {
 	runWithEmptyDestination(t, func(c *copyFixture) {
-		c.source.ApplySetting("read-only", "on")
-		var hasReleased atomic.Bool
-		source := c.source.NewJobClientOn(checkedNetwork{c.source.Network.StartHost("copy"), func() error {
-			if !hasReleased.Load() && c.countLocksByState()[pb.LockState_LOCK_STATE_FINISHED] == 0 {
-				return nil
-			}
-			hasReleased.Store(true)
-			return net.ErrClosed
-		}})
+		source, hasReleased := c.newSourceThatIsSilentAfterTheRelease()
 		options := c.newCopyOptions("", true)
 		result := startInBackground(func() error { return copyBetween(c.Context(), source, c.NewJobClient(), options) })
-		c.WaitUntil("the lock is released", hasReleased.Load)
+		c.WaitUntil("the lock is released", hasReleased)
 		require.NoError(c, source.Close())
 		require.ErrorIs(c, <-result, kvclient.ErrClosed)
 		require.Equal(c, "locked", c.checkLockedOrComplete(c.source.readValues()))
 		require.NoError(c, c.runCopy(options))
 		require.Equal(c, "complete", c.checkLockedOrComplete(c.source.readValues()))
 	})
+}
+
+// newSourceThatIsSilentAfterTheRelease makes the source read-only, and returns a client of it whose requests fail once the copy has released its lock.
+func (c *copyFixture) newSourceThatIsSilentAfterTheRelease() (*kvclient.Client, func() bool) {
+	c.source.ApplySetting("read-only", "on")
+	var hasReleased atomic.Bool
+	source := c.source.NewJobClientOn(checkedNetwork{c.source.Network.StartHost("copy"), func() error {
+		if !hasReleased.Load() && c.countLocksByState()[pb.LockState_LOCK_STATE_FINISHED] == 0 {
+			return nil
+		}
+		hasReleased.Store(true)
+		return net.ErrClosed
+	}})
+	return source, hasReleased.Load
 }

@@ -3,16 +3,13 @@ package jobrecovery
 import (
 	"errors"
 	"io"
-	"net"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/recoverytest"
 )
@@ -33,18 +30,10 @@ func TestAuditDoesNotPassAMissingKeyOfPlainWordsAboveTheHeader(t *testing.T) {
 
 func TestCopyThatIsKilledBeforeItsLastConfirmationLeavesTheDestinationLocked(t *testing.T) {
 	runWithEmptyDestination(t, func(c *copyFixture) {
-		c.source.ApplySetting("read-only", "on")
-		var hasReleased atomic.Bool
-		source := c.source.NewJobClientOn(checkedNetwork{c.source.Network.StartHost("copy"), func() error {
-			if !hasReleased.Load() && c.countLocksByState()[pb.LockState_LOCK_STATE_FINISHED] == 0 {
-				return nil
-			}
-			hasReleased.Store(true)
-			return net.ErrClosed
-		}})
+		source, hasReleased := c.newSourceThatIsSilentAfterTheRelease()
 		destination, options := c.NewJobClient(), c.newCopyOptions("", true)
 		result := startInBackground(func() error { return copyBetween(c.Context(), source, destination, options) })
-		c.WaitUntil("the lock is released", hasReleased.Load)
+		c.WaitUntil("the lock is released", hasReleased)
 		require.NoError(c, errors.Join(destination.Close(), source.Close()))
 		require.ErrorIs(c, <-result, kvclient.ErrClosed)
 		var violation error

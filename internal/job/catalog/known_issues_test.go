@@ -2,9 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -17,16 +14,7 @@ import (
 func TestPruneKeepsTheBaseOfAMovedIncrementThatListingsOmit(t *testing.T) {
 	t.Parallel()
 	server, r := startRootWithExpiredBase(t)
-	omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
-	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
-		if !request.URL.Query().Has("list-type") {
-			serve(response, request)
-			return
-		}
-		recorder := httptest.NewRecorder()
-		serve(recorder, request)
-		fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
-	})
+	omitIncrementFromListings(server)
 	deletedNames, err := r.prune()
 	require.NoError(t, err)
 	var violation error

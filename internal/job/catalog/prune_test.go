@@ -268,6 +268,19 @@ func startRootWithExpiredBase(t *testing.T) (*blobtest.Server, *testRoot) {
 	return server, r
 }
 
+func omitIncrementFromListings(server *blobtest.Server) {
+	omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if !request.URL.Query().Has("list-type") {
+			serve(response, request)
+			return
+		}
+		recorder := httptest.NewRecorder()
+		serve(recorder, request)
+		fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
+	})
+}
+
 func TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit(t *testing.T) {
 	t.Parallel()
 	for name, addReference := range map[string]func(*testRoot){
@@ -279,16 +292,7 @@ func TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server, r := startRootWithExpiredBase(t)
 			addReference(r)
-			omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
-			server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
-				if !request.URL.Query().Has("list-type") {
-					serve(response, request)
-					return
-				}
-				recorder := httptest.NewRecorder()
-				serve(recorder, request)
-				fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
-			})
+			omitIncrementFromListings(server)
 			r.requirePruned()
 			require.NoError(t, r.checkState("tuesday", []string{"monday", "tuesday"}))
 			r.expireAll()
