@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/clusterclock"
 	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
@@ -96,6 +97,8 @@ type Client struct {
 	transfers           slowTransfers
 	largePuts           largePutWindows
 	lastSequence        atomic.Uint64
+	// majorityClock is the last result of FetchClock for which a majority has answered.
+	majorityClock clusterclock.Estimate
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
 	// partitionOffsetsMs replaces it, by ID, for each partition that has refused an issue time. It is nil before the first.

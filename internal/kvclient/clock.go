@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/clusterclock"
@@ -15,7 +16,8 @@ import (
 // Clock shows the cluster's time.
 type Clock = clusterclock.Clock
 
-// FetchClock needs only one node. The client must be connected.
+// FetchClock needs only one node. Without a majority it continues the client's last measurement, or else that node's copy of the
+// cluster's clock. Without either, the node's wall clock must agree with the host's. The client must be connected.
 func (c *Client) FetchClock(ctx context.Context) (Clock, error) {
 	for state := c.newRetryState(); ; {
 		if err := c.checkInterruption(ctx, &state); err != nil {
@@ -42,14 +44,31 @@ func (c *Client) measureClock(ctx context.Context) (Clock, error) {
 	}
 	attemptCtx, cancel := context.WithTimeout(ctx, c.getAttemptTimeout())
 	defer cancel()
-	clock, _, err := clusterclock.Measure(attemptCtx, clusterclock.StartAt(time.Now()), nodes, c.fetchNodeTime)
-	return clock, err
-}
-
-func (c *Client) fetchNodeTime(ctx context.Context, node *pb.NodeRecord) (time.Time, error) {
-	reply, err := wire.MethodGetTime.Call(ctx, c.calls, c.getTarget(node), &pb.Empty{})
-	if err != nil && !errors.Is(err, context.Canceled) {
-		c.startPathProbe(node.Id)
+	var inherited atomic.Pointer[clusterclock.Sample]
+	fetchTime := func(ctx context.Context, node *pb.NodeRecord) (time.Time, error) {
+		sendTime := time.Now()
+		reply, err := wire.MethodGetTime.Call(ctx, c.calls, c.getTarget(node), &pb.Empty{})
+		if err != nil && !errors.Is(err, context.Canceled) {
+			c.startPathProbe(node.Id)
+		}
+		if reply.GetClusterUnixNs() != 0 {
+			inherited.Store(&clusterclock.Sample{Time: time.Unix(0, reply.ClusterUnixNs), SendTime: sendTime, ReceiveTime: time.Now()})
+		}
+		return time.Unix(0, reply.GetUnixNs()), err
 	}
-	return time.Unix(0, reply.GetUnixNs()), err
+	prior, isKnown := c.majorityClock.Get()
+	clock, hasMajority, err := clusterclock.Measure(attemptCtx, prior, nodes, fetchTime)
+	switch sample := inherited.Load(); {
+	case err != nil:
+		return Clock{}, err
+	case hasMajority:
+		c.majorityClock.Set(&clock)
+	case isKnown:
+		return prior, nil
+	case sample != nil:
+		return prior.Adjust(*sample), nil
+	case clock.Sub(prior).Abs() > clusterclock.MaxSkew:
+		return Clock{}, wrapf(ErrUnavailable, "only a minority of the nodes answers, and its clock is %v from this host's", clock.Sub(prior).Round(time.Second))
+	}
+	return clock, nil
 }

@@ -32,29 +32,30 @@ func TestPruneKeepsAnExportOfSlowNodes(t *testing.T) {
 					_, _, err := runExport(t.Context(), c.Store, filepath.Join(root, name), newExportOptions(archive.FormatNative, 0))
 					require.NoError(t, err)
 				}
-				prune := func() (deletedNames []string) {
-					time.Sleep(time.Minute)
-					require.NoError(t, catalog.Prune(t.Context(), root, catalog.PruneOptions{
-						Options: catalog.Options{Timeout: time.Minute}, Keep: test.keep, Report: func(entry *catalog.Entry, keepReason string) {
-							if keepReason == "" {
-								deletedNames = append(deletedNames, filepath.Base(entry.Path))
-							}
-						}}))
-					return deletedNames
-				}
 				export("older", 0)
 				if test.hasWrite {
 					c.WriteRecords()
 				}
 				export("newest", test.newestOffset)
-				require.Empty(t, prune())
+				require.Empty(t, pruneAfterOneMinute(t, root, test.keep))
 				export("third", 0)
 				if test.keep == time.Hour {
-					require.Empty(t, prune())
+					require.Empty(t, pruneAfterOneMinute(t, root, test.keep))
 				} else {
-					require.ElementsMatch(t, []string{"older", "newest"}, prune())
+					require.ElementsMatch(t, []string{"older", "newest"}, pruneAfterOneMinute(t, root, test.keep))
 				}
 			})
 		})
 	}
+}
+
+func pruneAfterOneMinute(t *testing.T, root string, keep time.Duration) (deletedNames []string) {
+	time.Sleep(time.Minute)
+	require.NoError(t, catalog.Prune(t.Context(), root, catalog.PruneOptions{
+		Options: catalog.Options{Timeout: time.Minute}, Keep: keep, Report: func(entry *catalog.Entry, keepReason string) {
+			if keepReason == "" {
+				deletedNames = append(deletedNames, filepath.Base(entry.Path))
+			}
+		}}))
+	return deletedNames
 }

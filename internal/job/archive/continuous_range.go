@@ -25,6 +25,21 @@ func (c *Continuous) ReadRange(ctx context.Context) (recorded RecordedRange, err
 	if err != nil {
 		return recorded, err
 	}
+	return c.computeRange(ctx, logEnds)
+}
+
+// findHostEndTime returns the latest HostEndTime of rounds, or zero if their own end is later.
+func findHostEndTime(rounds []round) (hostEndTime time.Time) {
+	for _, r := range rounds {
+		hostEndTime = findLater(hostEndTime, r.HostEndTime)
+	}
+	if hostEndTime.After(findEndTime(rounds)) {
+		return hostEndTime
+	}
+	return time.Time{}
+}
+
+func (c *Continuous) computeRange(ctx context.Context, logEnds []round) (recorded RecordedRange, err error) {
 	recorded.LastTime = findEndTime(logEnds)
 	for _, last := range logEnds {
 		recorded.RecordCount += last.RecordCount

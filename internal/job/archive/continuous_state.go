@@ -246,7 +246,7 @@ func (e *Export) withRounds(newestRounds, lastRounds []round, requestedTime time
 		skipsDamage: e.state.skipsDamage,
 	}
 	other.EndTime, other.ManifestSHA256, other.IsConsistent, other.Cut = findEndTime(lastRounds), "", isOneCut(lastRounds), nil
-	other.HoldFiles = nil
+	other.HostEndTime, other.HoldFiles = findHostEndTime(lastRounds), nil
 	for _, last := range lastRounds {
 		if last.HoldFile != nil {
 			other.HoldFiles = append(other.HoldFiles, *last.HoldFile)

@@ -46,6 +46,8 @@ type round struct {
 	// SyncTime is zero until the whole segment has been read once. EndTime rises with each round that changes the state.
 	SyncTime time.Time `json:"sync_time,omitzero"`
 	EndTime  time.Time `json:"end_time,omitzero"`
+	// HostEndTime is the time on the writer's host of the last commit at which that clock was far ahead of the cluster's.
+	HostEndTime time.Time `json:"host_end_time,omitzero"`
 	cutHistory
 	// RecordCount and Size, the stored bytes of the change files, include the earlier rounds.
 	RecordCount int64 `json:"record_count"`
@@ -94,6 +96,7 @@ type roundsDocument struct {
 	FormatVersion int       `json:"format_version"`
 	SyncTime      time.Time `json:"start_time,omitzero"`
 	EndTime       time.Time `json:"end_time,omitzero"`
+	HostEndTime   time.Time `json:"host_end_time,omitzero"`
 	cutHistory
 	RecordCount int64 `json:"record_count"`
 	Size        int64 `json:"size"`
@@ -121,7 +124,7 @@ func encodeRounds(rounds []round) []byte {
 	document := roundsDocument{FormatVersion: formatVersion, HoldFiles: collectHoldFiles(rounds), Content: getRoundsEncoder().EncodeAll(content, nil)}
 	for _, r := range rounds {
 		document.SyncTime, document.EndTime, document.RecordCount, document.Size = r.SyncTime, r.EndTime, r.RecordCount, r.Size
-		document.cutHistory, document.HasEarlierHoldFiles = r.cutHistory, r.HasEarlierHoldFiles
+		document.HostEndTime, document.cutHistory, document.HasEarlierHoldFiles = r.HostEndTime, r.cutHistory, r.HasEarlierHoldFiles
 		if r.HoldFile != nil {
 			document.FormatVersion = holdsVersion
 		}
@@ -265,7 +268,7 @@ func (l *roundLog) readOutline(ctx context.Context, sequence int) (round, error)
 	if err != nil {
 		return round{}, err
 	}
-	r := round{Sequence: sequence, SyncTime: d.SyncTime, EndTime: d.EndTime, cutHistory: d.cutHistory, RecordCount: d.RecordCount, Size: d.Size}
+	r := round{Sequence: sequence, SyncTime: d.SyncTime, EndTime: d.EndTime, HostEndTime: d.HostEndTime, cutHistory: d.cutHistory, RecordCount: d.RecordCount, Size: d.Size}
 	if r.HasEarlierHoldFiles = d.HasEarlierHoldFiles; d.FormatVersion == holdsVersion {
 		r.HoldFile = &append(d.HoldFiles, File{})[0]
 	}

@@ -91,8 +91,9 @@ type RoundWriter struct {
 	last  round
 	group []round
 
-	// holds is what the next round has.
-	holds roundHolds
+	// holds is what the next round has, and so is hostEndTime unless it is zero.
+	holds       roundHolds
+	hostEndTime time.Time
 
 	// The other fields describe the pages since the last commit.
 	marks    watermark.Collector
@@ -210,6 +211,9 @@ func (w *RoundWriter) SetHolds(file File, summary hold.Summary) {
 	}
 }
 
+// SetHostEndTime records hostTime in the next commits, for a host whose clock is far ahead of the cluster's.
+func (w *RoundWriter) SetHostEndTime(hostTime time.Time) { w.hostEndTime = hostTime.UTC() }
+
 // IsFull reports whether the caller must Commit before it adds another page.
 func (w *RoundWriter) IsFull() bool { return w.buffered.size+w.proofSize >= maxRoundSize }
 
@@ -290,7 +294,7 @@ func (w *RoundWriter) commitPages(ctx context.Context, next round, isWhole bool)
 func (w *RoundWriter) startRound() round {
 	return round{
 		BackupTime: w.log.backupTime, Segment: w.log.segment.Index, Sequence: w.last.Sequence + 1, Run: w.run, PreviousRun: w.last.Run,
-		SyncTime: w.last.SyncTime, EndTime: w.last.EndTime, cutHistory: w.last.cutHistory,
+		SyncTime: w.last.SyncTime, EndTime: w.last.EndTime, HostEndTime: cmp.Or(w.hostEndTime, w.last.HostEndTime), cutHistory: w.last.cutHistory,
 		RecordCount: w.last.RecordCount, Size: w.last.Size, Marks: w.last.Marks, roundHolds: w.holds,
 	}
 }

@@ -29,9 +29,9 @@ type Summary struct {
 	ManifestSHA256 string
 	EndTime        time.Time
 	IsConsistent   bool
-	// HostEndTime is that of the manifest.
+	// HostEndTime is that of the manifest, or of the last rounds.
 	HostEndTime time.Time
-	// Versions is empty unless the manifest has readable watermarks.
+	// Versions is empty unless the manifest or the last rounds have readable watermarks.
 	Versions watermark.VersionSample
 	// Recorded is nil unless it is a continuous backup.
 	Recorded    *RecordedRange
@@ -225,7 +225,16 @@ func (s *Summary) readContinuous(ctx context.Context, store blob.Store) error {
 	if err != nil {
 		return err
 	}
-	*s.Recorded, err = backup.ReadRange(ctx)
+	*s.Recorded = RecordedRange{}
+	logEnds, err := backup.readLogEnds(ctx)
+	if err == nil {
+		var marks watermark.Marks
+		for _, last := range logEnds {
+			marks = append(marks, last.Marks...)
+		}
+		s.HostEndTime, s.Versions = findHostEndTime(logEnds), marks.SampleVersions()
+		*s.Recorded, err = backup.computeRange(ctx, logEnds)
+	}
 	s.Header, s.EndTime, s.RecordCount, s.IsConsistent = backup.Header, s.Recorded.EndTime, s.Recorded.RecordCount, s.Recorded.IsConsistent
 	if err != nil && !errors.Is(err, ErrUnfinished) {
 		return err

@@ -41,7 +41,7 @@ func (r retention) findKept(c *catalog) (map[*Entry]string, error) {
 		if err := r.failures[entry.directory.Location]; err != nil {
 			reasons[entry], pending = describeFailure(err), append(pending, entry)
 		}
-		keepEntry(entry, r.explainKeeping(entry, c.entries))
+		keepEntry(entry, r.explainKeeping(entry, c))
 		if location := r.outsideDependents[entry]; location != "" {
 			keepEntry(entry, "a base of "+location+", which is outside ROOT; once that is not needed, pass it to --ignore-dependent")
 		}
@@ -70,7 +70,7 @@ func (r retention) findKept(c *catalog) (map[*Entry]string, error) {
 func describeFailure(err error) string { return "it cannot be deleted: " + err.Error() }
 
 // explainKeeping returns why entry stays whether or not it is a base, or "".
-func (r retention) explainKeeping(entry *Entry, entries []*Entry) string {
+func (r retention) explainKeeping(entry *Entry, c *catalog) string {
 	isUnfinished := entry.EndTime.IsZero()
 	switch {
 	case entry.isLinked:
@@ -83,7 +83,7 @@ func (r retention) explainKeeping(entry *Entry, entries []*Entry) string {
 		return "running or resumable"
 	case r.now.Sub(entry.getLastWriteTime()) <= r.keep || r.now.Sub(r.getHostEndTime(entry)) <= r.keep:
 		return "within --keep"
-	case slices.ContainsFunc(entries, func(other *Entry) bool { return r.supersedes(other, entry) }):
+	case slices.ContainsFunc(c.entries, func(other *Entry) bool { return r.supersedes(other, entry) && !c.dependsOn(entry, other) }):
 		return ""
 	case isUnfinished:
 		return "no later export has its keys"
@@ -102,6 +102,18 @@ func (r retention) supersedes(newer, older *Entry) bool {
 	return newer.GetState() == StateFinished && newer.ClusterID == older.ClusterID && newer.hasKeysOf(older) &&
 		!newer.isOutside && !newer.getLastWriteTime().After(r.now) && newer.isLaterThan(older) &&
 		!older.Versions.IsAheadOf(newer.Versions) && !r.getHostEndTime(older).After(cmp.Or(r.getHostEndTime(newer), newer.getStateTime()))
+}
+
+// dependsOn reports whether base, or a copy of it, is in the chain of entry. It is then the earlier state, whatever the dates.
+func (c *catalog) dependsOn(entry, base *Entry) bool {
+	for entry.IsIncremental() && entry.Base.ManifestSHA256 != base.ManifestSHA256 {
+		copies := c.byDigest[entry.Base.ManifestSHA256]
+		if len(copies) == 0 {
+			return false
+		}
+		entry = copies[0]
+	}
+	return entry.IsIncremental()
 }
 
 // getHostEndTime returns the zero time instead of one in the future, which shows that the host's clock was the wrong one.

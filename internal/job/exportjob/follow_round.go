@@ -129,6 +129,9 @@ func (r *followRound) checkProgress(ctx context.Context) error {
 func (r *followRound) commit(ctx context.Context, isWhole bool) error {
 	syncTime, _ := r.clock.GetBounds(r.startTime)
 	_, endTime := r.clock.GetBounds(time.Now())
+	if time.Since(endTime) > maxClockDifference {
+		r.writer.SetHostEndTime(time.Now())
+	}
 	switch {
 	case r.commitErr != nil:
 	case r.cut != nil:
