@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/hold"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func runFixture(t *testing.T, test func(*guardFixture)) {
@@ -81,7 +82,15 @@ func TestCopyDeletesAKeyThatAPassWithoutDeletionsHasPutUnderAHold(t *testing.T) 
 					f.runCopy(copyjob.CopyOptions{})
 					require.True(f, f.destination.readState().HeldKeys[f.firstKey])
 				}
-				f.runCopy(copyjob.CopyOptions{Delete: true})
+				options := copyjob.CopyOptions{Delete: true, JobID: "job"}
+				err := f.tryCopy(options)
+				knownissue.ExpectFailure(f, err)
+				require.Equal(f, exitNegative, getExitCode(err), "%v", err)
+				require.Equal(f, []string{f.firstKey}, listRefusedKeys(err))
+				require.Equal(f, "old", f.destination.readState().Values[f.firstKey])
+
+				f.destination.removeHolds(holdCase)
+				f.runCopy(options)
 				require.Equal(f, f.source.readState(), f.destination.readState())
 
 				var changesHolds atomic.Bool

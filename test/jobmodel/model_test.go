@@ -64,6 +64,8 @@ type model struct {
 	// mayBeRefused is set once the manual permits a refusal of command.
 	mayBeRefused                           bool
 	hasSourceLostWrites, hasLostCheckpoint bool
+	// outdatedHeldKeys has the keys that the source had deleted when an earlier pass without deletions carried a hold on them.
+	outdatedHeldKeys []string
 	// onlyCopies has the keys that the source has lost, and that the destination must keep.
 	onlyCopies                         []string
 	processCount, jobCount, writeCount int
@@ -158,6 +160,8 @@ func (m *model) prepareCopy() {
 			m.changeSource()
 			m.addSourceHolds()
 			m.runEarlierPass()
+			sourceValues := m.source.readState().Values
+			m.outdatedHeldKeys = slices.DeleteFunc(slices.Sorted(maps.Keys(m.destination.readState().HeldKeys)), func(key string) bool { return sourceValues[key] != "" })
 		}
 		command.deletes = true
 		if m.hasDividedTag() {

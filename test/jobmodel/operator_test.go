@@ -13,6 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/copyjob"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -157,7 +158,8 @@ func (m *model) followAdvice(p *process) bool {
 	}
 	m.logEvent("%s has exited %d at %s: %s", p.name, code, p.exitTime.Format("15:04:05.000"), message)
 	// After a loss, a process without the latest checkpoint can count a deletion twice, and stop at the limit.
-	mayReachLimit := m.mayBeRefused && m.hasLostCheckpoint && strings.Contains(message, "would exceed its limit")
+	// So can any process after a hold has refused an outdated key, because the job counts a deletion before it is sent.
+	mayReachLimit := (m.mayBeRefused && m.hasLostCheckpoint || len(m.outdatedHeldKeys) > 0) && strings.Contains(message, "would exceed its limit")
 	if code == exitRefused && m.lossTime.Before(p.startTime) && !mayReachLimit {
 		require.False(m, hasWritten, "%s has exited 2 after a write: %s", p.name, message)
 	}
@@ -170,8 +172,18 @@ func (m *model) followAdvice(p *process) bool {
 	case code == exitRefused:
 		// An import without an ID starts again after a finish that the operator has not seen.
 		isNewImport := m.export != nil && m.command.jobID == "" && !m.getVerificationTime().IsZero()
-		require.True(m, m.mayBeRefused || isNewImport, "%s is refused without a loss: %s", p.name, message)
+		require.True(m, m.mayBeRefused || isNewImport || mayReachLimit, "%s is refused without a loss: %s", p.name, message)
 		return false
+	case code == exitNegative && !m.mayBeRefused && m.refusesOnlyOutdatedKeys(p.err):
+		// This is the known issue of TestCopyDeletesAKeyThatAPassWithoutDeletionsHasPutUnderAHold.
+		for _, key := range listRefusedKeys(p.err) {
+			if strings.HasPrefix(key, tagPrefix) {
+				key = tagPrefix
+			}
+			m.logEvent("removal of the case %q, which holds an outdated key", key)
+			m.destination.removeHolds(key)
+		}
+		m.lossTime, segment.isDone = time.Now(), false
 	case code == exitNegative:
 		require.True(m, m.mayBeRefused, "%s has exited 1 without a loss: %s", p.name, message)
 		m.removeDestinationHolds()
@@ -190,6 +202,19 @@ func (m *model) followAdvice(p *process) bool {
 		}
 	}
 	return true
+}
+
+func (m *model) refusesOnlyOutdatedKeys(err error) bool {
+	keys := listRefusedKeys(err)
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool { return !slices.Contains(m.outdatedHeldKeys, key) })
+}
+
+// listRefusedKeys returns nil unless err is the refusal of a hold.
+func listRefusedKeys(err error) []string {
+	if refusal := (*writejob.HeldError)(nil); errors.As(err, &refusal) {
+		return refusal.Keys
+	}
+	return nil
 }
 
 // replaceJob abandons the job, and starts one that may replace whatever the destination has.

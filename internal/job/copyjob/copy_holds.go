@@ -27,9 +27,7 @@ type holdCopier struct {
 	query        kvclient.HoldQuery
 	sourceID     uint64
 	renewsHolds  bool
-	// deletesKeys is set if the copy removes the keys that the source lacks.
-	deletesKeys bool
-	notices     io.Writer
+	notices      io.Writer
 
 	// The digests precede the last comparison. Each is 0 if it is unknown.
 	sourceDigest, destinationDigest uint64
@@ -43,7 +41,7 @@ func (c *copier) newHoldCopier() *holdCopier {
 	return &holdCopier{
 		source: c.source, destination: c.reconciler.Writer.Cluster, prepareWrite: c.reconciler.PrepareWrite,
 		query: kvclient.HoldQuery{Interval: c.options.Segment.Interval(), IsObserved: true}, sourceID: hold.ComputeSourceID(c.scan.Checkpoint.ClusterID),
-		renewsHolds: c.renewsHolds, deletesKeys: c.options.Delete || c.options.Follow, notices: c.options.Progress,
+		renewsHolds: c.renewsHolds, notices: c.options.Progress,
 	}
 }
 

@@ -113,11 +113,6 @@ func (h *holdCopier) findDifferences(ctx context.Context) (d holdDifferences, er
 		}
 		current.SourceID, current.Generation = h.sourceID, max(current.Generation, 1) // The generation 0 would suspend the hold.
 		equal := skipExisting(&current.Hold)
-		// A pass that deletes nothing can put a key that the source lacks under the hold. It therefore carries another generation,
-		// which the first pass with deletions renews.
-		if !h.deletesKeys && (equal == nil || equal.Generation != current.Generation) {
-			current.Generation = max(^current.Generation, 1)
-		}
 		isUnenforced, isRenewed := equal == nil || equal.isPartial, false
 		if h.renewsHolds && equal != nil && equal.SourceID == h.sourceID {
 			if isRenewed = equal.Generation != current.Generation; isRenewed {

@@ -32,7 +32,7 @@ type Hold struct {
 	Case     string
 	// SourceID is 0, or the ComputeSourceID of the cluster from which a copy has carried the hold.
 	SourceID uint64
-	// Generation changes when the hold is removed and added again. A partition assigns it, and a carried hold has one that is derived from that of its source.
+	// Generation changes when the hold is removed and added again. A partition assigns it, and a carried hold has that of its source.
 	Generation uint32
 }
 
