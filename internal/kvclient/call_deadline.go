@@ -54,7 +54,7 @@ func (d *callDeadline) startTimeout(now time.Time, timeout time.Duration) {
 	d.lastSendTime = d.endTime.Add(-min(d.endTime.Sub(now)/2, maxReservedTime))
 }
 
-// restartTimeout follows the refusal of a bulk write, which can have waited in its leader's queue for most of a timeout.
+// restartTimeout follows the refusal, redirect or timeout of a bulk write, which can wait in each leader's queue for most of a timeout.
 // It gets another if other requests of its call succeed, or if the caller of a gateway waits for the whole of one.
 func (s *retryState) restartTimeout(c *Client) {
 	d, now := &s.callDeadline, time.Now()

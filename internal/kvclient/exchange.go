@@ -148,6 +148,8 @@ type exchange[Response reply] struct {
 	unreachedNodeID uint64
 	// hasAvoidedLeader means that the latest attempt went to another node than the hinted leader.
 	hasAvoidedLeader bool
+	// hasLostAttempt means that an attempt has ended without a result since the last new route.
+	hasLostAttempt bool
 	// refusal ends a write once no attempt is pending; see endAfterPendingAttempts.
 	refusal error
 }
@@ -225,6 +227,9 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 		return 0, e.refusal // The deadline has passed.
 	}
 	c := e.client
+	if e.isBulk && len(e.pending) > 0 && !e.hasLostAttempt && time.Until(e.state.deadline) <= 0 {
+		e.state.restartTimeout(c) // The timeout of the pending attempt bounds this.
+	}
 	route, err := e.waitForRoute(ctx)
 	if err != nil {
 		return 0, err
@@ -358,7 +363,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	// The next attempt follows from this failure, and so says nothing about an awaited node.
 	e.awaitedNodeID = 0
 	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
-		e.state.mayHaveEffect, e.silentNodeID = true, cmp.Or(e.silentNodeID, attempt.target.NodeID)
+		e.state.mayHaveEffect, e.hasLostAttempt, e.silentNodeID = true, true, cmp.Or(e.silentNodeID, attempt.target.NodeID)
 	}
 	if e.refusal != nil {
 		return e.endAfterPendingAttempts(e.refusal)
@@ -391,6 +396,9 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		c.health.recordTimeout(attempt.target.NodeID) // A new term of the same leader does not end its silence.
 	}
 	if hasNewRoute || locateErr != nil {
+		if e.hasLostAttempt = false; e.isBulk {
+			e.state.restartTimeout(c)
+		}
 		return 0, locateErr
 	}
 	if e.kind != kindWrite {
