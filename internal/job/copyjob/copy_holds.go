@@ -15,6 +15,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// maxFinalHoldComparisons bounds the comparisons after a pass, each of which a change of the source's holds can outdate.
+const maxFinalHoldComparisons = 3
+
 // errLevelRaised asks for a new generation of the lock, which can then suspend holds.
 var errLevelRaised = errors.New("the destination has reached feature level 3")
 
@@ -188,6 +191,19 @@ func (r *copyRun) runPass(ctx context.Context, holds *holdCopier) error {
 		return err
 	}
 	return r.runPassAfterComparison(ctx, holds)
+}
+
+// finishHolds adds the missing holds after a pass without --follow. A comparison follows each change, because the
+// destination may lose holds during one, and deduplicates the retry of an addition.
+func (r *copyRun) finishHolds(ctx context.Context, holds *holdCopier) error {
+	for comparisonCount := 0; ; comparisonCount++ {
+		if err := holds.addMissing(ctx); err != nil || holds.destinationDigest != 0 || comparisonCount == maxFinalHoldComparisons {
+			return err
+		}
+		if err := r.runPassAfterComparison(ctx, holds); err != nil {
+			return err
+		}
+	}
 }
 
 func (r *copyRun) runPassAfterComparison(ctx context.Context, holds *holdCopier) error {

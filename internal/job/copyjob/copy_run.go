@@ -230,23 +230,23 @@ func (r *copyRun) runGeneration(ctx context.Context) error {
 	for _, reconciler := range r.listReconcilers() {
 		reconciler.PrepareWrite = history.storeHistory
 	}
-	cutOver, err := r.copyRecords(ctx)
+	holds := r.newHoldCopier()
+	cutOver, err := r.copyRecords(ctx, holds)
 	if err != nil {
 		return err
 	}
-	return r.finish(ctx, cutOver)
+	return r.finish(ctx, cutOver, holds.destinationDigest)
 }
 
 // copyRecords returns a cut-over only with --follow.
-func (r *copyRun) copyRecords(ctx context.Context) (*pb.CutOver, error) {
-	holds := r.newHoldCopier()
+func (r *copyRun) copyRecords(ctx context.Context, holds *holdCopier) (*pb.CutOver, error) {
 	if err := r.runPass(ctx, holds); err != nil {
 		return nil, err
 	}
 	if r.follower != nil {
 		return r.follower.run(ctx, holds, r.checkDestination)
 	}
-	if err := holds.addMissing(ctx); err != nil {
+	if err := r.finishHolds(ctx, holds); err != nil {
 		return nil, err
 	}
 	return nil, r.sourceMonitor.Check(ctx)
@@ -254,12 +254,15 @@ func (r *copyRun) copyRecords(ctx context.Context) (*pb.CutOver, error) {
 
 // finish commits the end of the copy in its record, after which the controller releases the lock. So an unlocked
 // partition implies a complete copy, whenever the process dies. cutOver is nil without --follow.
-func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
+// holdDigest is that of the destination's holds at their last comparison, or 0 if the copy has changed them since.
+func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver, holdDigest uint64) (err error) {
 	// The check finds a restore before this update. One after it loses the update, without which the record refuses the finish.
 	if err := r.record.Update(ctx, func(state *pb.SegmentState) { state.LockGeneration++ }); err != nil {
 		return err
 	}
-	holdDigest, err := computeHoldDigest(ctx, r.destination, r.options.Segment.Interval())
+	if holdDigest == 0 {
+		holdDigest, err = computeHoldDigest(ctx, r.destination, r.options.Segment.Interval())
+	}
 	if err == nil {
 		err = r.lock.prepareRelease(ctx, r.sourceMonitor.Summarize(), cutOver, holdDigest)
 	}
@@ -269,7 +272,8 @@ func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
 	if err := r.checkResult(ctx, cutOver); err != nil {
 		return err
 	}
-	if err := r.record.Finish(ctx, r.destinationMonitor, r.checkFinishedSegments); err != nil {
+	checkJob := func(ctx context.Context) error { return r.checkFinishedSegments(ctx, holdDigest) }
+	if err := r.record.Finish(ctx, r.destinationMonitor, checkJob); err != nil {
 		return err
 	}
 	if err := r.record.WaitForRelease(ctx); err != nil {

@@ -46,8 +46,9 @@ func (l *destinationLock) checkOtherSegments(ctx context.Context) error {
 }
 
 // checkFinishedSegments verifies what the heads of the destination do not show of the other segments, which have all finished:
-// that the source still has what they have read, and that the destination still has their holds.
-func (r *copyRun) checkFinishedSegments(ctx context.Context) error {
+// that the source still has what they have read, and that the destination still has their holds. It also checks the holds
+// of this segment against ownHoldDigest, since others may have run after its last comparison.
+func (r *copyRun) checkFinishedSegments(ctx context.Context, ownHoldDigest uint64) error {
 	locks, err := r.lock.fetchOtherLocks(ctx)
 	if err != nil {
 		return err
@@ -64,14 +65,13 @@ func (r *copyRun) checkFinishedSegments(ctx context.Context) error {
 		return err
 	}
 	segmentCount := r.options.Segment.GetProcessCount()
-	var otherIndexes []int
-	for index := range segmentCount {
-		if index != r.options.Segment.Index {
-			otherIndexes = append(otherIndexes, index)
-		}
+	locks = append(locks, (&pb.WriteLock{HoldDigest: ownHoldDigest}).WithInterval(r.options.Segment.Interval()))
+	indexes := make([]int, segmentCount)
+	for index := range indexes {
+		indexes[index] = index
 	}
 	lacksHolds := make([]bool, segmentCount)
-	err = job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, otherIndexes, func(ctx context.Context, index int) (err error) {
+	err = job.ProcessConcurrently(ctx, kvclient.DefaultWorkers, indexes, func(ctx context.Context, index int) (err error) {
 		lacksHolds[index], err = r.hasLostHolds(ctx, position.Segment(uint64(index), uint64(segmentCount)), locks)
 		return err
 	})
@@ -79,7 +79,7 @@ func (r *copyRun) checkFinishedSegments(ctx context.Context) error {
 		return err
 	}
 	lost := &writejob.LostSegmentsError{SegmentCount: segmentCount, Cause: "the destination lacks legal holds in finished segments"}
-	for _, index := range otherIndexes {
+	for _, index := range indexes {
 		if lacksHolds[index] {
 			lost.Indexes = append(lost.Indexes, uint32(index))
 		}
