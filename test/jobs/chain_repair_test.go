@@ -39,7 +39,8 @@ func TestBaseIsFoundByItsChecksum(t *testing.T) {
 	cluster.PutRecords(t, records)
 	cluster.Run(t, 0, "export", "--output", baseURL)
 	cluster.ChangeRecords(t, records, 10)
-	cluster.Run(t, 0, "export", "--output", incrementURL, "--base", baseURL+"&use_path_style=true")
+	// Another name of the endpoint makes the recorded location absolute.
+	cluster.Run(t, 0, "export", "--output", incrementURL, "--base", strings.Replace(baseURL, "127.0.0.1", "localhost", 1))
 
 	directory, elsewhere := t.TempDir(), t.TempDir()
 	increment, base := filepath.Join(directory, "increment"), filepath.Join(directory, "renamed")
