@@ -6,10 +6,12 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/interruption"
 	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/base/retry"
@@ -74,6 +76,9 @@ type scanJob struct {
 	origin Checkpoint
 	// monitor includes the watermarks of the pages that are in a handler.
 	monitor *watermark.Monitor
+	// witnessLock is held during the request for witnesses that precedes the first checkpoint.
+	witnessLock           chanlock.Lock
+	hasRequestedWitnesses atomic.Bool
 	// rollbacks and checkErr are the result of checkRollbacks.
 	rollbacks []watermark.Rollback
 	checkErr  error
@@ -137,7 +142,7 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		}
 		origin = options.Checkpoint
 	}
-	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
+	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...), witnessLock: chanlock.New()}
 	job.unfetched = job.unread.Clone()
 	baseline := &watermark.Baseline{}
 	if options.checksRollbacks() {
@@ -233,7 +238,21 @@ func (j *scanJob) isStalled() bool {
 	return !j.stalledSince.IsZero()
 }
 
+// requestWitnessesOnce follows a page. No node may have answered at the start, and a checkpoint without witnesses would resume as if all had rebooted.
+func (j *scanJob) requestWitnessesOnce(ctx context.Context) {
+	if j.hasRequestedWitnesses.Load() {
+		return
+	}
+	j.witnessLock.Lock()
+	defer j.witnessLock.Unlock()
+	if !j.hasRequestedWitnesses.Load() {
+		j.monitor.RecordWitnesses(ctx)
+		j.hasRequestedWitnesses.Store(true)
+	}
+}
+
 func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page) error {
+	j.requestWitnessesOnce(ctx)
 	inRange := p.Watermark
 	inRange.Interval = inRange.Interval.Intersect(j.origin.getMatchingInterval())
 	j.monitor.Update(func(seen *watermark.Set) { seen.Add(inRange) }) // findRollbacks does the checks that this leaves due.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,7 +57,7 @@ type Monitor struct {
 
 	mutex        sync.Mutex
 	seen         Set
-	hasWitnesses bool
+	hasWitnesses atomic.Bool
 }
 
 // NewMonitor takes over seen, which is empty or from an earlier run. It expects every other position of baseline to answer.
@@ -168,13 +169,19 @@ func (m *Monitor) ObserveAvailable(ctx context.Context, intervals ...position.In
 			rest.Remove(w.Interval)
 		}
 	}
-	if m.hasWitnesses || len(m.ListUnanswered()) == 0 {
-		return rest.Intervals()
-	}
-	witnesses := m.cluster.FetchWitnesses(ctx, m.baseline.startTime)
-	m.Update(func(seen *Set) { seen.setWitnesses(m.baseline.startTime, witnesses) })
-	m.hasWitnesses = witnesses != Witnesses{}
+	m.RecordWitnesses(ctx)
 	return rest.Intervals()
+}
+
+// RecordWitnesses lets another process check the unanswered partitions, unless an earlier call has done so or no node answers.
+func (m *Monitor) RecordWitnesses(ctx context.Context) {
+	if m.hasWitnesses.Load() || len(m.ListUnanswered()) == 0 {
+		return
+	}
+	if witnesses := m.cluster.FetchWitnesses(ctx, m.baseline.startTime); witnesses != (Witnesses{}) {
+		m.Update(func(seen *Set) { seen.setWitnesses(m.baseline.startTime, witnesses) })
+		m.hasWitnesses.Store(true)
+	}
 }
 
 // ListUnanswered returns the parts of the baseline's interval for which no head covers the time since the start.
